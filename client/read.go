@@ -98,6 +98,7 @@ func newPendingRead(request *genpinv1.GetContextRequest, timeout time.Duration, 
 	if len(encodedRequest) > limits.MaxReadRequestBytes {
 		return nil, apierror.NewLimitExceeded("request", len(encodedRequest), limits.MaxReadRequestBytes, "bytes")
 	}
+	callback = requireAppliedPredicates(request, callback)
 	return &pendingRead{encodedRequest: encodedRequest, timeout: min(timeout, limits.MaxReadTimeout), callback: callback}, nil
 }
 

@@ -17,6 +17,9 @@ const (
 	InvalidItems = cluster.CapabilityInvalidItems
 	// DocumentsWithoutVector says that a Searcher stores a StoredDocument that has no vector, and never returns it as a hit.
 	DocumentsWithoutVector = cluster.CapabilityDocumentsWithoutVector
+	// DocumentProperties says that a Searcher returns the properties of a StoredDocument with its labels, and applies
+	// SearchQuery.Predicate, for example with CompilePredicate. Without it, a Searcher gets no query with a predicate.
+	DocumentProperties = cluster.CapabilityDocumentProperties
 )
 
 // CapabilityLister is the optional method of a Backend that has capabilities.

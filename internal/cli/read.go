@@ -35,6 +35,7 @@ type readFlags struct {
 	documents            genpinv1.DocumentQuery
 	vector               string
 	filters, walkFilters []string
+	predicates           predicateFlags
 	sessionToken         string
 	leaseToken           string
 	maxStaleness         time.Duration
@@ -80,6 +81,7 @@ func newReadCommand() *cobra.Command {
 	flags.Uint32VarP(&options.documents.K, "k", "k", 0, "number of documents (default 20)")
 	flags.StringArrayVar(&options.filters, "filter", nil, "NAME=VALUE: a label that documents must have; repeat a NAME to allow several values")
 	flags.StringArrayVar(&options.walkFilters, "filter-from-walk", nil, "NAME=HOP:PROPERTY: allow the values of that property of the nodes at that hop")
+	options.predicates.addFlags(flags)
 	flags.BoolVar(&options.documents.OmitText, "omit-text", false, "read documents without their text")
 	flags.StringVar(&options.sessionToken, "session", "", "read at least the generation of this session token")
 	flags.StringVar(&options.leaseToken, "lease", "", "read exactly the generation of this lease token")
@@ -90,6 +92,9 @@ func newReadCommand() *cobra.Command {
 
 func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.GetContextRequest, error) {
 	if err := f.completeDocumentQuery(); err != nil {
+		return nil, err
+	}
+	if err := f.predicates.completeQueries(&f.walk, &f.documents); err != nil {
 		return nil, err
 	}
 	f.features.Groups, f.walk.EdgeTypes = trimElements(f.features.Groups), trimElements(f.walk.EdgeTypes)
@@ -112,6 +117,11 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 		if err := readMessage(command, f.requestPath, request); err != nil {
 			return nil, err
 		}
+	}
+	// Merging two predicates would mix their fields.
+	if request.Documents.GetPredicate() != nil && f.documents.Predicate != nil {
+		f.documents.Predicate = &genpinv1.Predicate{AllOf: []*genpinv1.Predicate{request.Documents.Predicate, f.documents.Predicate}}
+		request.Documents.Predicate = nil
 	}
 	proto.Merge(request, fromFlags)
 	request.MaxStaleness = cmp.Or(fromFlags.MaxStaleness, request.MaxStaleness)
@@ -179,7 +189,8 @@ func writeContext(writer io.Writer, request *genpinv1.GetContextRequest, respons
 		writeHeading(writer, "documents", len(response.Documents))
 	}
 	for _, document := range response.Documents {
-		fmt.Fprintf(writer, "  %.3f\t%s\t%s\t%.*q\n", document.Score, document.Id, strings.Join(document.Labels, " "), maxShownTextLength, document.Text)
+		attributes := strings.TrimSpace(strings.Join(document.Labels, " ") + " " + formatFields(document.Properties))
+		fmt.Fprintf(writer, "  %.3f\t%s\t%s\t%.*q\n", document.Score, document.Id, attributes, maxShownTextLength, document.Text)
 	}
 	if count := response.InvalidDocumentCount; count > 0 {
 		fmt.Fprintf(writer, "  invalid documents that were not searched: %d; \"genpin invalid\" lists them\n", count)

@@ -12,10 +12,11 @@ type Capability string
 const (
 	CapabilityInvalidItems           Capability = "invalid_items"
 	CapabilityDocumentsWithoutVector Capability = "documents_without_vector"
+	CapabilityDocumentProperties     Capability = "document_properties"
 )
 
 // Capabilities lists every capability.
-var Capabilities = []Capability{CapabilityInvalidItems, CapabilityDocumentsWithoutVector}
+var Capabilities = []Capability{CapabilityInvalidItems, CapabilityDocumentsWithoutVector, CapabilityDocumentProperties}
 
 func validateMissingCapabilities(kind StoreKind, missing []Capability) error {
 	if kind != StoreDocument && len(missing) > 0 {

@@ -46,6 +46,11 @@ var (
 		"genpin.v1.PutDocument.labels":    limits.MaxLabelsPerDocument,
 		"genpin.v1.DocumentQuery.filters": limits.MaxFilters,
 		"genpin.v1.LabelFilter.values":    limits.MaxFilterValues,
+		"genpin.v1.WalkQuery.filters":     limits.MaxWalkHops,
+		"genpin.v1.Predicate.all_of":      limits.MaxComparisons,
+		"genpin.v1.Predicate.any_of":      limits.MaxComparisons,
+		"genpin.v1.Predicate.none_of":     limits.MaxComparisons,
+		"genpin.v1.Predicate.values":      limits.MaxPredicateValues,
 	}
 
 	formatByName sync.Map
@@ -59,7 +64,8 @@ func getFormat(descriptor protoreflect.MessageDescriptor) *messageFormat {
 	return format.(*messageFormat)
 }
 
-// newFormat supports the types of the public requests: they are not recursive, and have no maps and at most 64 fields.
+// newFormat supports the types of the public requests: they have no maps and at most 64 fields, and only
+// Predicate is recursive.
 func newFormat(descriptor protoreflect.MessageDescriptor) *messageFormat {
 	format := &messageFormat{maxBytes: limits.MaxAppendRequestBytes}
 	format.newLimitError = func(excess int) *apierror.Error {
@@ -83,14 +89,15 @@ func newFormat(descriptor protoreflect.MessageDescriptor) *messageFormat {
 	format.fields = map[string]*fieldFormat{}
 	for index := range descriptor.Fields().Len() {
 		source := descriptor.Fields().Get(index)
-		field := newFieldFormat(source)
+		field := newFieldFormat(source, format)
 		format.fields[source.TextName()] = field
 		format.fields[source.JSONName()] = field
 	}
 	return format
 }
 
-func newFieldFormat(source protoreflect.FieldDescriptor) *fieldFormat {
+// newFieldFormat returns the format of a field of the message that has the format parent.
+func newFieldFormat(source protoreflect.FieldDescriptor, parent *messageFormat) *fieldFormat {
 	if source.IsMap() || source.Index() >= 64 {
 		panic(fmt.Sprintf("jsoninput: field %s is not supported", source.FullName()))
 	}
@@ -103,7 +110,7 @@ func newFieldFormat(source protoreflect.FieldDescriptor) *fieldFormat {
 		isList:       source.IsList(),
 		isVector:     source.IsList() && source.Kind() == protoreflect.FloatKind,
 		isID:         slices.Contains(idFieldNames, source.TextName()),
-		isLabelValue: source.FullName() == "genpin.v1.LabelFilter.values",
+		isLabelValue: source.FullName() == "genpin.v1.LabelFilter.values" || source.FullName() == "genpin.v1.Predicate.values",
 	}
 	if oneof := source.ContainingOneof(); oneof != nil {
 		field.presenceBit = 1 << oneof.Fields().Get(0).Index()
@@ -114,6 +121,8 @@ func newFieldFormat(source protoreflect.FieldDescriptor) *fieldFormat {
 	switch {
 	case source.FullName() == "genpin.v1.PutFeatures.values":
 		field.message = &messageFormat{convert: (*converter).convertFeatureValues}
+	case source.Message() == source.ContainingMessage():
+		field.message = &messageFormat{convert: func(c *converter) error { return c.convertOperand(parent) }}
 	case source.Message() != nil:
 		field.message = getFormat(source.Message())
 		field.isEventList = source.Message().FullName() == "genpin.v1.Event"

@@ -20,6 +20,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -48,6 +49,8 @@ type converter struct {
 	outputLimit int
 	limitError  func(excess int) *apierror.Error
 	eventCount  int
+	// operandDepth is the number of predicates that enclose the current one.
+	operandDepth int
 	// text holds the latest string that had escapes.
 	text []byte
 }
@@ -77,6 +80,7 @@ func Append(destination, input []byte, descriptor protoreflect.MessageDescriptor
 	c.outputLimit = len(destination) + format.maxBytes
 	c.limitError = format.newLimitError
 	c.eventCount = 0
+	c.operandDepth = 0
 	err := c.convertInput(format)
 	if err != nil {
 		err = c.locateError(input, err)
@@ -228,6 +232,16 @@ func (c *converter) convertMessage(format *messageFormat) error {
 		}
 		return nil
 	})
+}
+
+// convertOperand converts a Predicate inside another, and bounds that recursion.
+func (c *converter) convertOperand(format *messageFormat) error {
+	c.operandDepth++
+	defer func() { c.operandDepth-- }()
+	if c.operandDepth >= limits.MaxPredicateDepth {
+		return predicate.NewDepthError("")
+	}
+	return c.convertMessage(format)
 }
 
 func (c *converter) convertField(field *fieldFormat) error {

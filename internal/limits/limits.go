@@ -16,6 +16,9 @@ const (
 	MaxVectorComponent   = 1e15 // magnitude; keeps every inner product finite in float32
 	MaxLabelBytes        = 1024
 	MaxLabelsPerDocument = 1024
+
+	MaxDocumentPropertyValues = 1024 // properties and their elements, all of which are indexed
+	MaxDocumentPropertyBytes  = 1000 // one indexed string
 )
 
 // Appends.
@@ -83,6 +86,9 @@ const (
 	MaxK                = 1000
 	MaxFilters          = 32
 	MaxFilterValues     = 65536
+	MaxComparisons      = 64 // of one predicate
+	MaxPredicateDepth   = 16
+	MaxPredicateValues  = 65536 // of all predicates of a request
 	MaxWalkHops         = 8
 	DefaultPageSize     = 1000
 	MaxPageSize         = 10_000

@@ -166,8 +166,14 @@ func (c *Converter) encodeDocument(index *Index, put *genpinv1.PutDocument) *api
 	if !utf8.ValidString(put.GetText()) {
 		return apierror.NewInvalidField("text", put.Text, "expected UTF-8")
 	}
-	stored := &genpinv1.StoredDocument{Labels: put.GetLabels(), Text: put.GetText(), Vector: put.GetVector()}
-	return c.encodeValue("text", stored)
+	// The properties precede the text, although their field number is higher.
+	if err := c.encodeValue("labels", &genpinv1.StoredDocument{Labels: put.GetLabels()}); err != nil {
+		return err
+	}
+	if err := c.encodeDocumentProperties(put.GetProperties()); err != nil {
+		return err
+	}
+	return c.encodeValue("text", &genpinv1.StoredDocument{Text: put.GetText(), Vector: put.GetVector()})
 }
 
 type marshaler interface {
@@ -175,10 +181,10 @@ type marshaler interface {
 	MarshalToSizedBufferVT(destination []byte) (int, error)
 }
 
-// encodeValue appends message to the mutation's value. The error for a message that is too large names field.
+// encodeValue appends message to the mutation's value. The error for a value that becomes too large names field.
 func (c *Converter) encodeValue(field string, message marshaler) *apierror.Error {
 	size := message.SizeVT()
-	if err := checkValueSize(field, size); err != nil {
+	if err := checkValueSize(field, len(c.value)+size); err != nil {
 		return err
 	}
 	c.value = append(c.value, make([]byte, size)...)

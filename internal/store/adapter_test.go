@@ -60,6 +60,7 @@ func (b *adapterBackend) Close() error {
 func TestAdapterServesSeveralShards(t *testing.T) {
 	f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
 	f.EnableMarks()
+	f.EnableDocumentProperties()
 	f.EnableDocumentsWithoutVector()
 	outage, startOutage := context.WithCancel(context.Background())
 	defer startOutage()

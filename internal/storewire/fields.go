@@ -62,6 +62,7 @@ const (
 	SearchShards                = 6
 	SearchValuesAfterGeneration = 7
 	SearchPrefersLabels         = 8
+	SearchPredicate             = 9
 
 	LabelSetLabels       = 1
 	LabelSetName         = 2
@@ -73,6 +74,7 @@ const (
 	SearchResultHits                 = 1
 	SearchResultError                = 2
 	SearchResultInvalidDocumentCount = 3
+	SearchResultHasAppliedPredicate  = 4
 
 	HitID         = 1
 	HitScore      = 2
@@ -96,6 +98,7 @@ const (
 	DocumentGeneration = 2
 	DocumentLabels     = 4
 	DocumentText       = 5
+	DocumentVector     = 6
 )
 
 // Fields of HostWalk and HostWalkCollector.
@@ -106,6 +109,7 @@ const (
 	WalkPageSize   = 4
 	WalkCursor     = 5
 	WalkCollectors = 6
+	WalkFilters    = 7
 
 	CollectorHop      = 1
 	CollectorProperty = 2
@@ -113,11 +117,12 @@ const (
 
 // Fields of HostWalkResult and HostWalkValues.
 const (
-	WalkResultPage       = 1
-	WalkResultNextCursor = 2
-	WalkResultCollected  = 4
-	WalkResultIsFinished = 5
-	WalkResultProgress   = 6
+	WalkResultPage              = 1
+	WalkResultNextCursor        = 2
+	WalkResultCollected         = 4
+	WalkResultIsFinished        = 5
+	WalkResultProgress          = 6
+	WalkResultHasAppliedFilters = 8
 
 	CollectedValues = 1
 )

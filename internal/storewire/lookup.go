@@ -110,10 +110,17 @@ func FindResultError(encoded []byte) (encodedError []byte, isWellFormed bool) {
 }
 
 // GetWalkGeneration returns the generation of an encoded HostWalk, or 0 if it has none.
-func GetWalkGeneration(encoded []byte) uint64 {
-	fields := wire.Reader{Rest: encoded}
-	for fields.Next() {
-		if fields.Number == WalkGeneration {
+func GetWalkGeneration(encoded []byte) uint64 { return findInteger(encoded, WalkGeneration) }
+
+// HasIgnoredFilters reports whether an encoded HostWalkResult has neither has_applied_filters nor an error.
+func HasIgnoredFilters(encoded []byte) bool {
+	encodedError, _ := FindResultError(encoded)
+	return encodedError == nil && findInteger(encoded, WalkResultHasAppliedFilters) == 0
+}
+
+func findInteger(encoded []byte, number int) uint64 {
+	for fields := (wire.Reader{Rest: encoded}); fields.Next(); {
+		if int(fields.Number) == number {
 			return fields.Integer
 		}
 	}

@@ -16,12 +16,12 @@ func FindSearchError(encoded []byte) (encodedError []byte, isWellFormed bool) {
 
 // GetInvalidDocumentCount returns the invalid_document_count of an encoded SearchResult.
 func GetInvalidDocumentCount(encoded []byte) uint64 {
-	for fields := (wire.Reader{Rest: encoded}); fields.Next(); {
-		if fields.Number == SearchResultInvalidDocumentCount {
-			return fields.Integer
-		}
-	}
-	return 0
+	return findInteger(encoded, SearchResultInvalidDocumentCount)
+}
+
+// HasAppliedPredicate returns the has_applied_predicate of an encoded SearchResult.
+func HasAppliedPredicate(encoded []byte) bool {
+	return findInteger(encoded, SearchResultHasAppliedPredicate) != 0
 }
 
 // HitReader iterates over the hits of one SearchResult.
@@ -92,9 +92,9 @@ func (h *HitReader) decodeUsualFields(hit []byte) (rest []byte) {
 func SplitDocument(encoded []byte) (beforeText, beforeVector []byte) {
 	var textStart, vectorStart int
 	fields := wire.Reader{Rest: encoded}
-	for fields.Next() && fields.Number <= DocumentText {
+	for fields.Next() && fields.Number != DocumentVector {
 		vectorStart = len(encoded) - len(fields.Rest)
-		if fields.Number <= DocumentLabels {
+		if fields.Number != DocumentText {
 			textStart = vectorStart
 		}
 	}

@@ -266,6 +266,7 @@ func (s *sortedSegment) copyRows(input *mergeInput, order []uint64) (unencodedRo
 			})
 		}
 	}
+	s.mergeColumns(input.segments, successors)
 	return unencodedRows
 }
 

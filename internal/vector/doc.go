@@ -13,8 +13,8 @@
 //
 // A row is one version of a document, visible at the generations
 // [created, deleted). Its id, lifetime, payload and float32 vector live in a record,
-// which never moves. Segments hold what is derived from them: int8 codes and label
-// postings, and the tables of a layout that training chose: clusters (pruning.go) for
+// which never moves. Segments hold what is derived from them: int8 codes, label
+// postings, property columns (property_columns.go), and the tables of a layout that training chose: clusters (pruning.go) for
 // data with tight topics, and otherwise 4-bit tiles (basis.go). New rows go to small tail segments. A background goroutine merges
 // those into the live segment (by way of a young segment), and
 // moves deleted rows to superseded segments. All of these are immutable and sorted by

@@ -151,7 +151,7 @@ func (s *space) validateVector(vector []float32) error {
 }
 
 // addRecord implements recordObserver.
-func (x *Index) addRecord(record RecordID, labels [][]byte) error {
+func (x *Index) addRecord(record RecordID, labels [][]byte, properties []byte) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.mergeError != nil {
@@ -166,7 +166,7 @@ func (x *Index) addRecord(record RecordID, labels [][]byte) error {
 	}
 	header := x.records.getHeader(record)
 	x.insertion.prepare(x.kernels, x.records.getVector(header), math.MaxInt8)
-	x.openTail.appendRow(record, header.created, &x.insertion, x.computeRowScale(&x.insertion), labels)
+	x.openTail.appendRow(record, header.created, &x.insertion, x.computeRowScale(&x.insertion), labels, properties)
 	x.recordChanges(1)
 	return nil
 }

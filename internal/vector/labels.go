@@ -18,6 +18,28 @@ func (b bitmap) getBits(row uint32) uint64 {
 
 func (b bitmap) add(row uint32) { b[row/64] |= 1 << (row % 64) }
 
+func (b bitmap) addRows(rows []uint32) {
+	for _, row := range rows {
+		b.add(row)
+	}
+}
+
+// addBitmap adds the rows of other, which is not longer than b.
+func (b bitmap) addBitmap(other bitmap) {
+	b = b[:len(other)]
+	for i, word := range other {
+		b[i] |= word
+	}
+}
+
+// intersect removes the rows that other, which has the same length, lacks.
+func (b bitmap) intersect(other bitmap) {
+	b = b[:len(other)]
+	for i, word := range other {
+		b[i] &= word
+	}
+}
+
 // resize returns an empty bitmap for rowCount rows, reusing the memory of b.
 func (b bitmap) resize(rowCount int) bitmap {
 	wordCount := (rowCount + 63) / 64
@@ -74,13 +96,8 @@ func (p *posting) add(row uint32, segmentCapacity int) {
 }
 
 func (p *posting) mergeInto(union bitmap) {
-	for _, row := range p.list {
-		union.add(row)
-	}
-	union = union[:len(p.dense)]
-	for i, word := range p.dense {
-		union[i] |= word
-	}
+	union.addRows(p.list)
+	union.addBitmap(p.dense)
 }
 
 func (p *posting) visitRows(visit func(row uint32)) {
@@ -107,25 +124,32 @@ func appendDistinctLabels(distinct, filters [][]string) [][]string {
 	return distinct
 }
 
-// evaluateFilters sets *matches to the rows that have a label of every set. filters is not empty.
-func (s *segment) evaluateFilters(filters [][]string, matches, scratch *bitmap) {
+// evaluateFilters sets *matches to the rows that have a label of every set of query, and match its predicate. query has
+// at least one of both. scratch has limits.MaxPredicateDepth elements.
+func (s *segment) evaluateFilters(query *search, matches *bitmap, scratch []bitmap) {
 	s.postingsMutex.RLock()
 	defer s.postingsMutex.RUnlock()
-	for i, labels := range filters {
-		union := matches
-		if i > 0 {
-			union = scratch
-		}
-		*union = union.resize(len(s.rows))
-		for _, label := range labels {
-			if list := s.postings[label]; list != nil {
-				list.mergeInto(*union)
-			}
-		}
-		if i > 0 {
-			for j, word := range *union {
-				(*matches)[j] &= word
-			}
+	filters := query.filters
+	if program := query.request.Predicate; program != nil {
+		s.evaluateExpression(&program.Root, scratch)
+		*matches = append((*matches)[:0], scratch[0]...)
+	} else {
+		*matches = matches.resize(len(s.rows))
+		s.addLabelMatches(filters[0], *matches)
+		filters = filters[1:]
+	}
+	for _, labels := range filters {
+		scratch[0] = scratch[0].resize(len(s.rows))
+		s.addLabelMatches(labels, scratch[0])
+		matches.intersect(scratch[0])
+	}
+}
+
+// addLabelMatches adds the rows with one of labels to matches. It needs s.postingsMutex.
+func (s *segment) addLabelMatches(labels []string, matches bitmap) {
+	for _, label := range labels {
+		if list := s.postings[label]; list != nil {
+			list.mergeInto(matches)
 		}
 	}
 }

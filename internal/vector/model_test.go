@@ -54,6 +54,8 @@ type model struct {
 	shards [][]*Shard
 	rows   []*modelRow
 	live   map[string]*modelRow
+	// nextProperties are those of the rows that put adds.
+	nextProperties []byte
 }
 
 func newModel(t testing.TB, allOptions ...Options) *model {
@@ -118,6 +120,7 @@ func (m *model) put(id string, values []float32, generation uint64, labels ...st
 	for _, label := range labels {
 		row.Labels = append(row.Labels, []byte(label))
 	}
+	row.Properties = m.nextProperties
 	row.shardNumber = computeShardNumber(id)
 	for _, shards := range m.shards {
 		record, err := shards[row.shardNumber].Insert(row.Row)

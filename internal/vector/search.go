@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
@@ -26,6 +27,8 @@ type Query struct {
 	K          int
 	// Filters keeps the rows that have at least one label of every set. An empty set matches nothing.
 	Filters [][]string
+	// Predicate, if set, keeps the rows whose labels and properties match it.
+	Predicate *predicate.Program
 	// Shards are the shards to search, of the index that is asked.
 	Shards []*Shard
 	// Payloads selects the hits that carry Hit.Payload.
@@ -103,6 +106,8 @@ type search struct {
 	// fullScanCost is the expected time per row of a scan without pruning, in the unit of kernel.Set.PanelCost.
 	fullScanCost float64
 }
+
+func (s *search) isFiltered() bool { return len(s.filters) > 0 || s.request.Predicate != nil }
 
 func (x *Index) newSearch() *search {
 	return &search{padded: make([]float32, x.width), vector: x.newOperand()}

@@ -24,7 +24,7 @@ type Searcher interface {
 // RecordStore.mutex.
 type recordObserver interface {
 	// addRecord makes a complete, live record searchable. After an error the searcher does not refer to it.
-	addRecord(record RecordID, labels [][]byte) error
+	addRecord(record RecordID, labels [][]byte, properties []byte) error
 	// noteChanges reports that count rows were deleted or have expired.
 	noteChanges(count int)
 	// countBytes returns the memory of the searcher's own structures.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
@@ -37,8 +38,11 @@ type segment struct {
 	// baseGeneration is the origin of the generations in rows.
 	baseGeneration uint64
 
+	// postingsMutex guards postings and tailColumns, which grow in a tail. A sorted segment has sortedColumns instead.
 	postingsMutex sync.RWMutex
 	postings      map[string]*posting
+	tailColumns   map[predicate.Column]tailColumn
+	sortedColumns map[predicate.Column]*sortedColumn
 }
 
 // rowSummary saves the read of a record whose row was already known to be invisible when it entered the segment.
@@ -73,12 +77,13 @@ func newTailSegment(stride int, baseGeneration uint64) *segment {
 	s := &segment{
 		codes: make([]byte, paddedCapacity*stride), scales: make([]kernel.RowScale, paddedCapacity),
 		rows: make([]rowSummary, tailCapacity), postings: map[string]*posting{}, maxDeleted: notDeleted, baseGeneration: baseGeneration,
+		tailColumns: map[predicate.Column]tailColumn{},
 	}
 	s.minCreated.Store(notDeleted)
 	return s
 }
 
-func (s *segment) appendRow(record RecordID, created uint64, vector *operand, scale kernel.RowScale, labels [][]byte) {
+func (s *segment) appendRow(record RecordID, created uint64, vector *operand, scale kernel.RowScale, labels [][]byte, properties []byte) {
 	row := s.rowCount.Load()
 	vector.storeCodes(s.codes[int(row)*len(vector.Codes):])
 	s.scales[row], s.rows[row] = scale, rowSummary{record, s.encodeGeneration(created), math.MaxUint32}
@@ -94,6 +99,7 @@ func (s *segment) appendRow(record RecordID, created uint64, vector *operand, sc
 		}
 		list.add(row, len(s.rows))
 	}
+	s.addProperties(row, properties)
 	s.postingsMutex.Unlock()
 	s.rowCount.Store(row + 1)
 }

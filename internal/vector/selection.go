@@ -88,8 +88,8 @@ func (s *scanner) selectRows(query *search, pinned *view) {
 			continue
 		}
 		rows := span{0, source.rowCount.Load()}
-		if selected.isFiltered = len(query.filters) > 0; selected.isFiltered {
-			source.evaluateFilters(query.filters, &selected.matches, &s.union)
+		if selected.isFiltered = query.isFiltered(); selected.isFiltered {
+			source.evaluateFilters(query, &selected.matches, s.filterScratch[:])
 		}
 		if i < len(pinned.sorted) {
 			rows.end = pinned.sorted[i].findUnclusteredRows(query.generation).end
@@ -142,7 +142,7 @@ func (s *scanner) scanSeeds(query *search, maxRowCount int) {
 					matchCount += source.selected.rowCount
 				}
 			}
-			if matchCount > maxRowCount || len(query.filters) > 0 && matchCount*maxSeedClusters < query.k {
+			if matchCount > maxRowCount || query.isFiltered() && matchCount*maxSeedClusters < query.k {
 				return
 			}
 			p.seeds = append(p.seeds, seed)

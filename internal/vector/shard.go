@@ -36,6 +36,8 @@ type Row struct {
 	ID     []byte
 	Vector []float32
 	Labels [][]byte
+	// Properties is an encoded google.protobuf.Struct, for Query.Predicate.
+	Properties []byte
 	// Payload is returned with a hit on request.
 	Payload []byte
 	// Created is the first generation at which the row is visible.
@@ -86,7 +88,7 @@ func (s *Shard) Insert(row Row) (RecordID, error) {
 	header.created = row.Created
 	header.norm = r.widened.norm
 	header.deleted.Store(notDeleted)
-	if err := r.searcher.addRecord(record, row.Labels); err != nil {
+	if err := r.searcher.addRecord(record, row.Labels, row.Properties); err != nil {
 		header.deleted.Store(expired)
 		r.freeBlocks([]RecordID{record})
 		r.freeRecords = append(r.freeRecords, record)

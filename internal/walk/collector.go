@@ -24,9 +24,12 @@ const (
 type Collector struct {
 	Hop      int
 	Property string
-	// FilterIndex is the index in DocumentQuery.filters, for errors.
+	// FilterIndex is the index in DocumentQuery.filters, for errors, or NoFilterIndex.
 	FilterIndex int
 }
+
+// NoFilterIndex is the FilterIndex of a Collector that only DocumentQuery.predicate needs.
+const NoFilterIndex = -1
 
 // collectNode adds the property's values in an encoded Node to set.
 func (c *Collector) collectNode(node []byte, set *ValueSet) *apierror.Error {
@@ -47,6 +50,9 @@ func (c *Collector) collectNode(node []byte, set *ValueSet) *apierror.Error {
 }
 
 func (c *Collector) getFieldName() string {
+	if c.FilterIndex == NoFilterIndex {
+		return "documents.predicate.from_walk"
+	}
 	return fmt.Sprintf("documents.filters[%d].from_walk", c.FilterIndex)
 }
 

@@ -15,17 +15,21 @@ import (
 
 const hashBytes = 8
 
-func hashQuery(startID string, edgeTypes []string) uint64 {
+func hashQuery(startID string, edgeTypes []string, filters *Filters) uint64 {
 	encoded := protowire.AppendString(nil, startID)
 	for _, edgeType := range edgeTypes {
 		encoded = protowire.AppendString(encoded, edgeType)
+	}
+	if filters != nil {
+		// No edge type is empty, so this separates the filters from them.
+		encoded = append(protowire.AppendString(encoded, ""), filters.encoded...)
 	}
 	return xxhash.Sum64(encoded)
 }
 
 // appendCursor appends the cursor that resumes at the end of the path.
 func (w *Walker) appendCursor(destination []byte) []byte {
-	destination = binary.BigEndian.AppendUint64(destination, hashQuery(w.query.StartID, w.query.EdgeTypes))
+	destination = binary.BigEndian.AppendUint64(destination, hashQuery(w.query.StartID, w.query.EdgeTypes, w.query.Filters))
 	ancestors := w.path[:len(w.path)-1]
 	for _, ancestor := range ancestors[1:] {
 		destination = protowire.AppendBytes(destination, ancestor.id)
@@ -36,12 +40,12 @@ func (w *Walker) appendCursor(destination []byte) []byte {
 var errMalformedCursor = errors.New("the token is malformed")
 
 // DecodeCursor converts a Walker.NextCursor to a Query.Cursor, if it belongs to the same walk.
-func DecodeCursor(encoded []byte, startID string, edgeTypes []string) ([][]byte, error) {
+func DecodeCursor(encoded []byte, startID string, edgeTypes []string, filters *Filters) ([][]byte, error) {
 	if len(encoded) <= hashBytes {
 		return nil, errMalformedCursor
 	}
-	if binary.BigEndian.Uint64(encoded) != hashQuery(startID, edgeTypes) {
-		return nil, errors.New("the token belongs to a walk with another start_node_id or other edge_types")
+	if binary.BigEndian.Uint64(encoded) != hashQuery(startID, edgeTypes, filters) {
+		return nil, errors.New("the token belongs to a walk with another start_node_id or other edge_types or filters")
 	}
 	var cursor [][]byte
 	rest := encoded[hashBytes:]

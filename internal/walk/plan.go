@@ -192,10 +192,10 @@ func (w *Walker) AddResult(index int, result *storewire.LookupResult) bool {
 	}
 	edges := result.Rows
 	hasNode := !v.isLoaded && len(edges) > 0 && len(edges[0].Subkey) == 0
-	if hasNode {
+	if hasNode && !w.query.Filters.rejectsNode(v.hop, edges[0].Value) {
 		edges = edges[1:]
 	} else if !v.isLoaded {
-		// The edges of a missing node are hidden.
+		// The edges of a missing or rejected node are hidden.
 		v.isLoaded = true
 		return true
 	}
@@ -257,7 +257,11 @@ func (w *Walker) addEdges(v *vertex, edges []storewire.Row, scannedThrough []byt
 		edge := &edges[index]
 		child := w.pool.getVertex(v.hop + 1)
 		child.id = append(child.id, edge.Subkey[prefixLength:]...)
-		child.edge = append(child.edge, edge.Value...)
+		// The target of a rejected edge is never read.
+		child.isLoaded = w.query.Filters.rejectsEdge(child.hop, edge.Value)
+		if !child.isLoaded {
+			child.edge = append(child.edge, edge.Value...)
+		}
 		child.edgeGeneration = edge.Generation
 		v.addChild(child)
 		w.largestBytes = max(w.largestBytes, len(edge.Value))

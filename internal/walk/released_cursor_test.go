@@ -25,7 +25,7 @@ func TestCursorWithATermContinuesAtTheSamePosition(t *testing.T) {
 	released := slices.Concat(first.NextCursor[:hashBytes], []byte("\x92\x00a\x0000000000000f4241"))
 	for _, encoded := range [][]byte{first.NextCursor, released} {
 		var err error
-		query.Cursor, err = DecodeCursor(encoded, query.StartID, query.EdgeTypes)
+		query.Cursor, err = DecodeCursor(encoded, query.StartID, query.EdgeTypes, nil)
 		require.NoError(t, err)
 		var walker Walker
 		_, failure = graph.runWalk(t, &walker, new(Pool), query)

@@ -3,8 +3,10 @@ package walk
 import (
 	"unsafe"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
@@ -29,13 +31,15 @@ func (w *Walker) AppendHostRequest(destination []byte, generation uint64) []byte
 		destination = wire.AppendBytes(destination, storewire.CollectorProperty, collector.Property)
 		destination = wire.EndField(destination, start)
 	}
-	return destination
+	return append(destination, query.Filters.getEncoding()...)
 }
 
 // decodeRequest replaces q with a valid HostWalk, and reuses its slices. The strings alias encoded.
 func (q *Query) decodeRequest(encoded []byte) (generation uint64, failure *apierror.Error) {
 	*q = Query{EdgeTypes: q.EdgeTypes[:0], Cursor: q.Cursor[:0], Collectors: q.Collectors[:0]}
 	isWellFormed := true
+	var filters []*genpinv1.HopFilter
+	var filterSizes predicate.SizeChecker
 	fields := wire.Reader{Rest: encoded}
 	for isWellFormed && q.checkCounts() == nil && fields.Next() {
 		switch fields.Number {
@@ -51,6 +55,13 @@ func (q *Query) decodeRequest(encoded []byte) (generation uint64, failure *apier
 			q.Cursor = append(q.Cursor, fields.Bytes)
 		case storewire.WalkCollectors:
 			isWellFormed = q.decodeCollector(fields.Bytes)
+		case storewire.WalkFilters:
+			if err := CheckFilterSize(&filterSizes, len(filters), fields.Bytes); err != nil {
+				return 0, err
+			}
+			filter := &genpinv1.HopFilter{}
+			isWellFormed = filter.UnmarshalVTUnsafe(fields.Bytes) == nil
+			filters = append(filters, filter)
 		}
 	}
 	if !isWellFormed || fields.IsMalformed {
@@ -61,6 +72,9 @@ func (q *Query) decodeRequest(encoded []byte) (generation uint64, failure *apier
 	}
 	if err := q.checkCounts(); err != nil {
 		return 0, err
+	}
+	if q.Filters, failure = CompileFilters(filters, len(q.EdgeTypes)); failure != nil {
+		return 0, failure
 	}
 	return generation, q.checkFields()
 }

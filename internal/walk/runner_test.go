@@ -204,7 +204,7 @@ func TestOutcomeIsIndependentOfTheSplit(t *testing.T) {
 					return
 				}
 				var err error
-				query.Cursor, err = DecodeCursor([]byte(expected.cursor), query.StartID, query.EdgeTypes)
+				query.Cursor, err = DecodeCursor([]byte(expected.cursor), query.StartID, query.EdgeTypes, query.Filters)
 				require.NoError(t, err)
 				query.Collectors = nil
 			}

@@ -27,6 +27,7 @@ func encodeFlag(isSet bool, flag uint64) uint64 {
 func (w *Walker) appendHostResult(destination []byte) []byte {
 	destination = appendUnlessEmpty(destination, storewire.WalkResultPage, w.Page)
 	destination = appendUnlessEmpty(destination, storewire.WalkResultNextCursor, w.NextCursor)
+	destination = wire.AppendVarint(destination, storewire.WalkResultHasAppliedFilters, encodeFlag(w.query.Filters != nil, 1))
 	for index := range w.collected {
 		destination = wire.AppendBytes(destination, storewire.WalkResultCollected, w.collected[index].encoded)
 	}
@@ -90,8 +91,8 @@ func (w *Walker) AddHostResult(result []byte) (hostError *apierror.Error, isVali
 }
 
 func (w *Walker) decodeHostResult(result []byte) (hostError *apierror.Error, isValid bool) {
-	if len(result) == 0 {
-		// The host did not start the walk.
+	if len(result) == 0 || w.query.Filters != nil && storewire.HasIgnoredFilters(result) {
+		// The host did not start the walk, or does not know filters.
 		return nil, true
 	}
 	w.Release()

@@ -24,7 +24,7 @@ type vertex struct {
 	nodeGeneration uint64
 	hop            int
 
-	// isLoaded is set once node, exists and the first children are known.
+	// isLoaded is set once node, exists and the first children are known. A vertex that a filter rejects does not exist.
 	isLoaded  bool
 	exists    bool
 	isVisited bool

@@ -2,7 +2,7 @@
 // host drives it with a Runner as far as it can, and the gateway continues from the state that the host returns.
 //
 // Invariants:
-//   - Steps are produced in depth-first pre-order, and only for edges whose nodes both exist.
+//   - Steps are produced in depth-first pre-order, and only for edges whose nodes both exist and pass the filters.
 //   - The mark of an invalid node or edge fails the page that would hold it, and any collector that passes it. A marked
 //     edge does so even if its target is missing, because the invalid value may be that target's id.
 //   - A page, its cursor, the collected values and the errors depend only on the query and the graph, never on how
@@ -24,6 +24,8 @@ import (
 type Query struct {
 	StartID   string
 	EdgeTypes []string
+	// Filters is nil if the walk has none.
+	Filters *Filters
 	// PageSize is 0 if the walk only feeds Collectors.
 	PageSize int
 	// Cursor comes from DecodeCursor, and is nil for the first page.
@@ -51,7 +53,7 @@ type Walker struct {
 	stepCount      int
 	// takenBytes of the page precede Page.
 	takenBytes int
-	// skippedCount counts the page's edges to missing nodes, and filteredCount all edges that the collectors passed.
+	// skippedCount counts the page's hidden edges, and filteredCount all edges that the collectors passed.
 	skippedCount  int
 	filteredCount int
 	// collected has one element for each Collector.
@@ -212,7 +214,7 @@ func (w *Walker) visitVertex(v *vertex) *apierror.Error {
 		w.filteredCount++
 	}
 	if w.filteredCount > limits.MaxFilterWalkSteps {
-		return apierror.NewLimitExceeded("walk", w.filteredCount, limits.MaxFilterWalkSteps, "or more steps and edges to missing nodes for a from_walk filter")
+		return apierror.NewLimitExceeded("walk", w.filteredCount, limits.MaxFilterWalkSteps, "or more steps and hidden edges for a from_walk filter")
 	}
 	if !v.exists {
 		return nil

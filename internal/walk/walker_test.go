@@ -134,7 +134,7 @@ func (g *testGraph) readPages(t *testing.T, query Query) (pages [][]string, curs
 		}
 		cursors = append(cursors, string(walker.NextCursor))
 		var err error
-		query.Cursor, err = DecodeCursor(slices.Clone(walker.NextCursor), query.StartID, query.EdgeTypes)
+		query.Cursor, err = DecodeCursor(slices.Clone(walker.NextCursor), query.StartID, query.EdgeTypes, query.Filters)
 		require.NoError(t, err)
 		query.Collectors = nil
 	}
@@ -293,12 +293,12 @@ func TestCursorIsBoundToQuery(t *testing.T) {
 	query.PageSize = 1
 	_, cursors := graph.readPages(t, query)
 	cursor := []byte(cursors[0])
-	_, err := DecodeCursor(cursor, "other", query.EdgeTypes)
+	_, err := DecodeCursor(cursor, "other", query.EdgeTypes, query.Filters)
 	require.ErrorContains(t, err, "another start_node_id")
-	_, err = DecodeCursor(cursor, query.StartID, []string{"hasc", "overs"})
+	_, err = DecodeCursor(cursor, query.StartID, []string{"hasc", "overs"}, query.Filters)
 	require.ErrorContains(t, err, "other edge_types")
 	for _, malformed := range [][]byte{nil, cursor[:8], cursor[:10], append(slices.Clone(cursor), 1, 'x')} {
-		_, err = DecodeCursor(malformed, query.StartID, query.EdgeTypes)
+		_, err = DecodeCursor(malformed, query.StartID, query.EdgeTypes, query.Filters)
 		require.ErrorIs(t, err, errMalformedCursor)
 	}
 }

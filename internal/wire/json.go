@@ -107,6 +107,8 @@ func (f *jsonField) appendValue(destination []byte, value *Reader) ([]byte, erro
 		return AppendJSONNumber(destination, float64(math.Float32frombits(uint32(value.Integer))), 32), nil
 	case protoreflect.Uint32Kind:
 		return strconv.AppendUint(destination, value.Integer, 10), nil
+	case protoreflect.BoolKind:
+		return strconv.AppendBool(destination, value.Integer != 0), nil
 	case protoreflect.EnumKind:
 		if known := f.enum.ByNumber(protoreflect.EnumNumber(value.Integer)); known != nil {
 			return strconv.AppendQuote(destination, string(known.Name())), nil

@@ -59,6 +59,7 @@ func Run(t *testing.T, store genpinv1.Store, start StartFunc, missingCapabilitie
 		"RestoresFromBackup":          testRestoresFromBackup,
 		"HoldsInvalidItems":           testHoldsInvalidItems,
 		"HoldsDocumentsWithoutVector": testHoldsDocumentsWithoutVector,
+		"AppliesPredicates":           testAppliesPredicates,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

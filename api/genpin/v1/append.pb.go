@@ -983,7 +983,9 @@ type PutDocument struct {
 	// Each has the form "name=value". A name may repeat.
 	Labels []string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty"`
 	// Empty for a document without a vector, which no search returns.
-	Vector        []float32 `protobuf:"fixed32,4,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	Vector []float32 `protobuf:"fixed32,4,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	// For DocumentQuery.predicate.
+	Properties    *structpb.Struct `protobuf:"bytes,5,opt,name=properties,proto3" json:"properties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1042,6 +1044,13 @@ func (x *PutDocument) GetLabels() []string {
 func (x *PutDocument) GetVector() []float32 {
 	if x != nil {
 		return x.Vector
+	}
+	return nil
+}
+
+func (x *PutDocument) GetProperties() *structpb.Struct {
+	if x != nil {
+		return x.Properties
 	}
 	return nil
 }
@@ -2350,12 +2359,15 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"DeleteEdge\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1b\n" +
-	"\ttarget_id\x18\x03 \x01(\tR\btargetId\"a\n" +
+	"\ttarget_id\x18\x03 \x01(\tR\btargetId\"\x9a\x01\n" +
 	"\vPutDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
 	"\x06labels\x18\x03 \x03(\tR\x06labels\x12\x16\n" +
-	"\x06vector\x18\x04 \x03(\x02R\x06vector\"!\n" +
+	"\x06vector\x18\x04 \x03(\x02R\x06vector\x127\n" +
+	"\n" +
+	"properties\x18\x05 \x01(\v2\x17.google.protobuf.StructR\n" +
+	"properties\"!\n" +
 	"\x0fRetractDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x9a\x01\n" +
 	"\vMarkInvalid\x12&\n" +
@@ -2545,48 +2557,49 @@ var file_genpin_v1_append_proto_depIdxs = []int32{
 	29, // 13: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
 	29, // 14: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
 	29, // 15: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
-	30, // 16: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
-	22, // 17: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
-	31, // 18: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
-	32, // 19: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
-	30, // 20: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
-	22, // 21: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
-	14, // 22: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
-	31, // 23: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
-	32, // 24: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
-	30, // 25: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	30, // 26: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	5,  // 27: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	30, // 28: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	30, // 29: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 30: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 31: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 32: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	15, // 33: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	23, // 34: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	16, // 35: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
-	18, // 36: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
-	20, // 37: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
-	33, // 38: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	25, // 39: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	26, // 40: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	27, // 41: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	3,  // 42: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	3,  // 43: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	24, // 44: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	24, // 45: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	17, // 46: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
-	19, // 47: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
-	21, // 48: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
-	34, // 49: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	28, // 50: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	28, // 51: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	28, // 52: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	42, // [42:53] is the sub-list for method output_type
-	31, // [31:42] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // 16: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
+	30, // 17: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
+	22, // 18: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
+	31, // 19: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
+	32, // 20: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
+	30, // 21: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	22, // 22: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	14, // 23: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
+	31, // 24: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
+	32, // 25: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
+	30, // 26: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	30, // 27: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 28: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	30, // 29: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	30, // 30: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 31: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 32: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 33: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	15, // 34: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	23, // 35: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	16, // 36: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	18, // 37: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	20, // 38: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	33, // 39: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	25, // 40: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	26, // 41: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	27, // 42: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 43: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 44: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	24, // 45: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	24, // 46: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	17, // 47: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	19, // 48: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	21, // 49: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	34, // 50: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	28, // 51: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	28, // 52: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	28, // 53: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	43, // [43:54] is the sub-list for method output_type
+	32, // [32:43] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }

@@ -23,6 +23,124 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type Operator int32
+
+const (
+	Operator_OPERATOR_UNSPECIFIED  Operator = 0
+	Operator_OPERATOR_EQUAL        Operator = 1
+	Operator_OPERATOR_LESS_THAN    Operator = 2
+	Operator_OPERATOR_AT_MOST      Operator = 3
+	Operator_OPERATOR_GREATER_THAN Operator = 4
+	Operator_OPERATOR_AT_LEAST     Operator = 5
+	// The property is present and not null.
+	Operator_OPERATOR_EXISTS Operator = 6
+)
+
+// Enum value maps for Operator.
+var (
+	Operator_name = map[int32]string{
+		0: "OPERATOR_UNSPECIFIED",
+		1: "OPERATOR_EQUAL",
+		2: "OPERATOR_LESS_THAN",
+		3: "OPERATOR_AT_MOST",
+		4: "OPERATOR_GREATER_THAN",
+		5: "OPERATOR_AT_LEAST",
+		6: "OPERATOR_EXISTS",
+	}
+	Operator_value = map[string]int32{
+		"OPERATOR_UNSPECIFIED":  0,
+		"OPERATOR_EQUAL":        1,
+		"OPERATOR_LESS_THAN":    2,
+		"OPERATOR_AT_MOST":      3,
+		"OPERATOR_GREATER_THAN": 4,
+		"OPERATOR_AT_LEAST":     5,
+		"OPERATOR_EXISTS":       6,
+	}
+)
+
+func (x Operator) Enum() *Operator {
+	p := new(Operator)
+	*p = x
+	return p
+}
+
+func (x Operator) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Operator) Descriptor() protoreflect.EnumDescriptor {
+	return file_genpin_v1_read_proto_enumTypes[0].Descriptor()
+}
+
+func (Operator) Type() protoreflect.EnumType {
+	return &file_genpin_v1_read_proto_enumTypes[0]
+}
+
+func (x Operator) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Operator.Descriptor instead.
+func (Operator) EnumDescriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{0}
+}
+
+// ValueType says how a comparison reads the texts of both sides. The text of a number or boolean is its JSON form.
+type ValueType int32
+
+const (
+	ValueType_VALUE_TYPE_UNSPECIFIED ValueType = 0
+	// Compared byte by byte.
+	ValueType_VALUE_TYPE_TEXT ValueType = 1
+	// A number in JSON syntax, compared exactly at any precision.
+	ValueType_VALUE_TYPE_NUMBER ValueType = 2
+	// A date, or a date and time as RFC 3339 or PostgreSQL writes it; UTC unless it has an offset. Or [-]infinity.
+	ValueType_VALUE_TYPE_TIME ValueType = 3
+)
+
+// Enum value maps for ValueType.
+var (
+	ValueType_name = map[int32]string{
+		0: "VALUE_TYPE_UNSPECIFIED",
+		1: "VALUE_TYPE_TEXT",
+		2: "VALUE_TYPE_NUMBER",
+		3: "VALUE_TYPE_TIME",
+	}
+	ValueType_value = map[string]int32{
+		"VALUE_TYPE_UNSPECIFIED": 0,
+		"VALUE_TYPE_TEXT":        1,
+		"VALUE_TYPE_NUMBER":      2,
+		"VALUE_TYPE_TIME":        3,
+	}
+)
+
+func (x ValueType) Enum() *ValueType {
+	p := new(ValueType)
+	*p = x
+	return p
+}
+
+func (x ValueType) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ValueType) Descriptor() protoreflect.EnumDescriptor {
+	return file_genpin_v1_read_proto_enumTypes[1].Descriptor()
+}
+
+func (ValueType) Type() protoreflect.EnumType {
+	return &file_genpin_v1_read_proto_enumTypes[1]
+}
+
+func (x ValueType) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ValueType.Descriptor instead.
+func (ValueType) EnumDescriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{1}
+}
+
 // GetContextRequest needs at least one of features, walk and documents.
 type GetContextRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +300,9 @@ type WalkQuery struct {
 	// The most steps in the response; 0 means 1,000.
 	PageSize uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
 	// Walk.next_page_token of the previous page. It holds that page's lease.
-	PageToken     string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// At most one for each hop.
+	Filters       []*HopFilter `protobuf:"bytes,5,rep,name=filters,proto3" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -245,6 +365,194 @@ func (x *WalkQuery) GetPageToken() string {
 	return ""
 }
 
+func (x *WalkQuery) GetFilters() []*HopFilter {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
+}
+
+// HopFilter keeps the steps of one hop whose edge and target node both match. The walk does not continue from the others.
+type HopFilter struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 for the first edge type.
+	Hop uint32 `protobuf:"varint,1,opt,name=hop,proto3" json:"hop,omitempty"`
+	// At least one of edge and node is set.
+	Edge          *Predicate `protobuf:"bytes,2,opt,name=edge,proto3" json:"edge,omitempty"`
+	Node          *Predicate `protobuf:"bytes,3,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HopFilter) Reset() {
+	*x = HopFilter{}
+	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HopFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HopFilter) ProtoMessage() {}
+
+func (x *HopFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HopFilter.ProtoReflect.Descriptor instead.
+func (*HopFilter) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HopFilter) GetHop() uint32 {
+	if x != nil {
+		return x.Hop
+	}
+	return 0
+}
+
+func (x *HopFilter) GetEdge() *Predicate {
+	if x != nil {
+		return x.Edge
+	}
+	return nil
+}
+
+func (x *HopFilter) GetNode() *Predicate {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+// Predicate is a condition on the properties of an edge, a node or a document. It has exactly one of all_of, any_of,
+// none_of, property and label. The last two make it a comparison.
+//
+// A comparison holds if any value of the property (a list has several) is in the relation to any of the operands.
+// So it is false, and its negation true, for a property that is missing, null or not of the type.
+type Predicate struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	AllOf []*Predicate           `protobuf:"bytes,1,rep,name=all_of,json=allOf,proto3" json:"all_of,omitempty"`
+	AnyOf []*Predicate           `protobuf:"bytes,2,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
+	// With one element, its negation.
+	NoneOf   []*Predicate `protobuf:"bytes,3,rep,name=none_of,json=noneOf,proto3" json:"none_of,omitempty"`
+	Property string       `protobuf:"bytes,4,opt,name=property,proto3" json:"property,omitempty"`
+	// For documents, and with OPERATOR_EQUAL on text only.
+	Label    string   `protobuf:"bytes,5,opt,name=label,proto3" json:"label,omitempty"`
+	Operator Operator `protobuf:"varint,6,opt,name=operator,proto3,enum=genpin.v1.Operator" json:"operator,omitempty"`
+	// Required for a range. Equality defaults to text.
+	Type ValueType `protobuf:"varint,7,opt,name=type,proto3,enum=genpin.v1.ValueType" json:"type,omitempty"`
+	// The operands: any number for OPERATOR_EQUAL, one for a range, none for OPERATOR_EXISTS.
+	Values []string `protobuf:"bytes,8,rep,name=values,proto3" json:"values,omitempty"`
+	// For documents, instead of values: the operands are those values of the whole walk that have the type.
+	FromWalk      *WalkProperty `protobuf:"bytes,9,opt,name=from_walk,json=fromWalk,proto3" json:"from_walk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Predicate) Reset() {
+	*x = Predicate{}
+	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Predicate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Predicate) ProtoMessage() {}
+
+func (x *Predicate) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Predicate.ProtoReflect.Descriptor instead.
+func (*Predicate) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Predicate) GetAllOf() []*Predicate {
+	if x != nil {
+		return x.AllOf
+	}
+	return nil
+}
+
+func (x *Predicate) GetAnyOf() []*Predicate {
+	if x != nil {
+		return x.AnyOf
+	}
+	return nil
+}
+
+func (x *Predicate) GetNoneOf() []*Predicate {
+	if x != nil {
+		return x.NoneOf
+	}
+	return nil
+}
+
+func (x *Predicate) GetProperty() string {
+	if x != nil {
+		return x.Property
+	}
+	return ""
+}
+
+func (x *Predicate) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *Predicate) GetOperator() Operator {
+	if x != nil {
+		return x.Operator
+	}
+	return Operator_OPERATOR_UNSPECIFIED
+}
+
+func (x *Predicate) GetType() ValueType {
+	if x != nil {
+		return x.Type
+	}
+	return ValueType_VALUE_TYPE_UNSPECIFIED
+}
+
+func (x *Predicate) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Predicate) GetFromWalk() *WalkProperty {
+	if x != nil {
+		return x.FromWalk
+	}
+	return nil
+}
+
 type DocumentQuery struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Vector []float32              `protobuf:"fixed32,1,rep,packed,name=vector,proto3" json:"vector,omitempty"`
@@ -253,14 +561,16 @@ type DocumentQuery struct {
 	// A document must match every filter.
 	Filters []*LabelFilter `protobuf:"bytes,3,rep,name=filters,proto3" json:"filters,omitempty"`
 	// Return documents without their text.
-	OmitText      bool `protobuf:"varint,4,opt,name=omit_text,json=omitText,proto3" json:"omit_text,omitempty"`
+	OmitText bool `protobuf:"varint,4,opt,name=omit_text,json=omitText,proto3" json:"omit_text,omitempty"`
+	// A document must match it, and the filters.
+	Predicate     *Predicate `protobuf:"bytes,5,opt,name=predicate,proto3" json:"predicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentQuery) Reset() {
 	*x = DocumentQuery{}
-	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	mi := &file_genpin_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -272,7 +582,7 @@ func (x *DocumentQuery) String() string {
 func (*DocumentQuery) ProtoMessage() {}
 
 func (x *DocumentQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	mi := &file_genpin_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -285,7 +595,7 @@ func (x *DocumentQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentQuery.ProtoReflect.Descriptor instead.
 func (*DocumentQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DocumentQuery) GetVector() []float32 {
@@ -316,6 +626,13 @@ func (x *DocumentQuery) GetOmitText() bool {
 	return false
 }
 
+func (x *DocumentQuery) GetPredicate() *Predicate {
+	if x != nil {
+		return x.Predicate
+	}
+	return nil
+}
+
 // LabelFilter matches a document that has the label "name=value" for any of the values.
 type LabelFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -330,7 +647,7 @@ type LabelFilter struct {
 
 func (x *LabelFilter) Reset() {
 	*x = LabelFilter{}
-	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	mi := &file_genpin_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -342,7 +659,7 @@ func (x *LabelFilter) String() string {
 func (*LabelFilter) ProtoMessage() {}
 
 func (x *LabelFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	mi := &file_genpin_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -355,7 +672,7 @@ func (x *LabelFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelFilter.ProtoReflect.Descriptor instead.
 func (*LabelFilter) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LabelFilter) GetName() string {
@@ -392,7 +709,7 @@ type WalkProperty struct {
 
 func (x *WalkProperty) Reset() {
 	*x = WalkProperty{}
-	mi := &file_genpin_v1_read_proto_msgTypes[5]
+	mi := &file_genpin_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +721,7 @@ func (x *WalkProperty) String() string {
 func (*WalkProperty) ProtoMessage() {}
 
 func (x *WalkProperty) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[5]
+	mi := &file_genpin_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +734,7 @@ func (x *WalkProperty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalkProperty.ProtoReflect.Descriptor instead.
 func (*WalkProperty) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WalkProperty) GetHop() uint32 {
@@ -453,13 +770,15 @@ type GetContextResponse struct {
 	Documents []*Document `protobuf:"bytes,9,rep,name=documents,proto3" json:"documents,omitempty"`
 	// The documents that are marked as invalid at this generation, whatever the filters. The search has skipped them.
 	InvalidDocumentCount uint64 `protobuf:"varint,10,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
+	// Set if the request has a Predicate. Discard a response that lacks it then: a gateway of release 1f8b8a7 ignores predicates.
+	HasAppliedPredicates bool `protobuf:"varint,11,opt,name=has_applied_predicates,json=hasAppliedPredicates,proto3" json:"has_applied_predicates,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetContextResponse) Reset() {
 	*x = GetContextResponse{}
-	mi := &file_genpin_v1_read_proto_msgTypes[6]
+	mi := &file_genpin_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +790,7 @@ func (x *GetContextResponse) String() string {
 func (*GetContextResponse) ProtoMessage() {}
 
 func (x *GetContextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[6]
+	mi := &file_genpin_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +803,7 @@ func (x *GetContextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContextResponse.ProtoReflect.Descriptor instead.
 func (*GetContextResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetContextResponse) GetGeneration() uint64 {
@@ -557,6 +876,13 @@ func (x *GetContextResponse) GetInvalidDocumentCount() uint64 {
 	return 0
 }
 
+func (x *GetContextResponse) GetHasAppliedPredicates() bool {
+	if x != nil {
+		return x.HasAppliedPredicates
+	}
+	return false
+}
+
 type FeatureGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -580,7 +906,7 @@ type FeatureGroup struct {
 
 func (x *FeatureGroup) Reset() {
 	*x = FeatureGroup{}
-	mi := &file_genpin_v1_read_proto_msgTypes[7]
+	mi := &file_genpin_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -592,7 +918,7 @@ func (x *FeatureGroup) String() string {
 func (*FeatureGroup) ProtoMessage() {}
 
 func (x *FeatureGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[7]
+	mi := &file_genpin_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -605,7 +931,7 @@ func (x *FeatureGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureGroup.ProtoReflect.Descriptor instead.
 func (*FeatureGroup) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FeatureGroup) GetName() string {
@@ -671,7 +997,7 @@ type Walk struct {
 
 func (x *Walk) Reset() {
 	*x = Walk{}
-	mi := &file_genpin_v1_read_proto_msgTypes[8]
+	mi := &file_genpin_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +1009,7 @@ func (x *Walk) String() string {
 func (*Walk) ProtoMessage() {}
 
 func (x *Walk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[8]
+	mi := &file_genpin_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +1022,7 @@ func (x *Walk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Walk.ProtoReflect.Descriptor instead.
 func (*Walk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Walk) GetStart() *Node {
@@ -734,7 +1060,7 @@ type WalkStep struct {
 
 func (x *WalkStep) Reset() {
 	*x = WalkStep{}
-	mi := &file_genpin_v1_read_proto_msgTypes[9]
+	mi := &file_genpin_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -746,7 +1072,7 @@ func (x *WalkStep) String() string {
 func (*WalkStep) ProtoMessage() {}
 
 func (x *WalkStep) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[9]
+	mi := &file_genpin_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -759,7 +1085,7 @@ func (x *WalkStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalkStep.ProtoReflect.Descriptor instead.
 func (*WalkStep) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WalkStep) GetHop() uint32 {
@@ -809,7 +1135,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_genpin_v1_read_proto_msgTypes[10]
+	mi := &file_genpin_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +1147,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[10]
+	mi := &file_genpin_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +1160,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Node) GetId() string {
@@ -871,15 +1197,16 @@ type Document struct {
 	WrittenGeneration uint64                 `protobuf:"varint,2,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
 	Score             float32                `protobuf:"fixed32,3,opt,name=score,proto3" json:"score,omitempty"`
 	// Each has the form "name=value".
-	Labels        []string `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
-	Text          string   `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	Labels        []string         `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
+	Text          string           `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	Properties    *structpb.Struct `protobuf:"bytes,7,opt,name=properties,proto3" json:"properties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_genpin_v1_read_proto_msgTypes[11]
+	mi := &file_genpin_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +1218,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[11]
+	mi := &file_genpin_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +1231,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Document) GetId() string {
@@ -942,6 +1269,13 @@ func (x *Document) GetText() string {
 	return ""
 }
 
+func (x *Document) GetProperties() *structpb.Struct {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
 type ContextRequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*ContextRequest      `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -951,7 +1285,7 @@ type ContextRequestBatch struct {
 
 func (x *ContextRequestBatch) Reset() {
 	*x = ContextRequestBatch{}
-	mi := &file_genpin_v1_read_proto_msgTypes[12]
+	mi := &file_genpin_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -963,7 +1297,7 @@ func (x *ContextRequestBatch) String() string {
 func (*ContextRequestBatch) ProtoMessage() {}
 
 func (x *ContextRequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[12]
+	mi := &file_genpin_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -976,7 +1310,7 @@ func (x *ContextRequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextRequestBatch.ProtoReflect.Descriptor instead.
 func (*ContextRequestBatch) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ContextRequestBatch) GetRequests() []*ContextRequest {
@@ -1001,7 +1335,7 @@ type ContextRequest struct {
 
 func (x *ContextRequest) Reset() {
 	*x = ContextRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[13]
+	mi := &file_genpin_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1347,7 @@ func (x *ContextRequest) String() string {
 func (*ContextRequest) ProtoMessage() {}
 
 func (x *ContextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[13]
+	mi := &file_genpin_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1360,7 @@ func (x *ContextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextRequest.ProtoReflect.Descriptor instead.
 func (*ContextRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ContextRequest) GetId() uint64 {
@@ -1066,7 +1400,7 @@ type ContextResultBatch struct {
 
 func (x *ContextResultBatch) Reset() {
 	*x = ContextResultBatch{}
-	mi := &file_genpin_v1_read_proto_msgTypes[14]
+	mi := &file_genpin_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1412,7 @@ func (x *ContextResultBatch) String() string {
 func (*ContextResultBatch) ProtoMessage() {}
 
 func (x *ContextResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[14]
+	mi := &file_genpin_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1425,7 @@ func (x *ContextResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextResultBatch.ProtoReflect.Descriptor instead.
 func (*ContextResultBatch) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ContextResultBatch) GetResults() []*ContextResult {
@@ -1113,7 +1447,7 @@ type ContextResult struct {
 
 func (x *ContextResult) Reset() {
 	*x = ContextResult{}
-	mi := &file_genpin_v1_read_proto_msgTypes[15]
+	mi := &file_genpin_v1_read_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1459,7 @@ func (x *ContextResult) String() string {
 func (*ContextResult) ProtoMessage() {}
 
 func (x *ContextResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[15]
+	mi := &file_genpin_v1_read_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1472,7 @@ func (x *ContextResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextResult.ProtoReflect.Descriptor instead.
 func (*ContextResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ContextResult) GetId() uint64 {
@@ -1170,7 +1504,7 @@ type WatchGenerationsRequest struct {
 
 func (x *WatchGenerationsRequest) Reset() {
 	*x = WatchGenerationsRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[16]
+	mi := &file_genpin_v1_read_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1516,7 @@ func (x *WatchGenerationsRequest) String() string {
 func (*WatchGenerationsRequest) ProtoMessage() {}
 
 func (x *WatchGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[16]
+	mi := &file_genpin_v1_read_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1529,7 @@ func (x *WatchGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*WatchGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{18}
 }
 
 type WatchGenerationsResponse struct {
@@ -1207,7 +1541,7 @@ type WatchGenerationsResponse struct {
 
 func (x *WatchGenerationsResponse) Reset() {
 	*x = WatchGenerationsResponse{}
-	mi := &file_genpin_v1_read_proto_msgTypes[17]
+	mi := &file_genpin_v1_read_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1219,7 +1553,7 @@ func (x *WatchGenerationsResponse) String() string {
 func (*WatchGenerationsResponse) ProtoMessage() {}
 
 func (x *WatchGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[17]
+	mi := &file_genpin_v1_read_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1232,7 +1566,7 @@ func (x *WatchGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*WatchGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WatchGenerationsResponse) GetGeneration() uint64 {
@@ -1250,7 +1584,7 @@ type GetEndpointsRequest struct {
 
 func (x *GetEndpointsRequest) Reset() {
 	*x = GetEndpointsRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[18]
+	mi := &file_genpin_v1_read_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1596,7 @@ func (x *GetEndpointsRequest) String() string {
 func (*GetEndpointsRequest) ProtoMessage() {}
 
 func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[18]
+	mi := &file_genpin_v1_read_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1609,7 @@ func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{20}
 }
 
 type Endpoints struct {
@@ -1289,7 +1623,7 @@ type Endpoints struct {
 
 func (x *Endpoints) Reset() {
 	*x = Endpoints{}
-	mi := &file_genpin_v1_read_proto_msgTypes[19]
+	mi := &file_genpin_v1_read_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1635,7 @@ func (x *Endpoints) String() string {
 func (*Endpoints) ProtoMessage() {}
 
 func (x *Endpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[19]
+	mi := &file_genpin_v1_read_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1648,7 @@ func (x *Endpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoints.ProtoReflect.Descriptor instead.
 func (*Endpoints) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Endpoints) GetClusterId() string {
@@ -1354,26 +1688,42 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\fFeatureQuery\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\"\x8a\x01\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xba\x01\n" +
 	"\tWalkQuery\x12\"\n" +
 	"\rstart_node_id\x18\x01 \x01(\tR\vstartNodeId\x12\x1d\n" +
 	"\n" +
 	"edge_types\x18\x02 \x03(\tR\tedgeTypes\x12\x1b\n" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\tR\tpageToken\"\x84\x01\n" +
+	"page_token\x18\x04 \x01(\tR\tpageToken\x12.\n" +
+	"\afilters\x18\x05 \x03(\v2\x14.genpin.v1.HopFilterR\afilters\"q\n" +
+	"\tHopFilter\x12\x10\n" +
+	"\x03hop\x18\x01 \x01(\rR\x03hop\x12(\n" +
+	"\x04edge\x18\x02 \x01(\v2\x14.genpin.v1.PredicateR\x04edge\x12(\n" +
+	"\x04node\x18\x03 \x01(\v2\x14.genpin.v1.PredicateR\x04node\"\xef\x02\n" +
+	"\tPredicate\x12+\n" +
+	"\x06all_of\x18\x01 \x03(\v2\x14.genpin.v1.PredicateR\x05allOf\x12+\n" +
+	"\x06any_of\x18\x02 \x03(\v2\x14.genpin.v1.PredicateR\x05anyOf\x12-\n" +
+	"\anone_of\x18\x03 \x03(\v2\x14.genpin.v1.PredicateR\x06noneOf\x12\x1a\n" +
+	"\bproperty\x18\x04 \x01(\tR\bproperty\x12\x14\n" +
+	"\x05label\x18\x05 \x01(\tR\x05label\x12/\n" +
+	"\boperator\x18\x06 \x01(\x0e2\x13.genpin.v1.OperatorR\boperator\x12(\n" +
+	"\x04type\x18\a \x01(\x0e2\x14.genpin.v1.ValueTypeR\x04type\x12\x16\n" +
+	"\x06values\x18\b \x03(\tR\x06values\x124\n" +
+	"\tfrom_walk\x18\t \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"\xb8\x01\n" +
 	"\rDocumentQuery\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\f\n" +
 	"\x01k\x18\x02 \x01(\rR\x01k\x120\n" +
 	"\afilters\x18\x03 \x03(\v2\x16.genpin.v1.LabelFilterR\afilters\x12\x1b\n" +
-	"\tomit_text\x18\x04 \x01(\bR\bomitText\"o\n" +
+	"\tomit_text\x18\x04 \x01(\bR\bomitText\x122\n" +
+	"\tpredicate\x18\x05 \x01(\v2\x14.genpin.v1.PredicateR\tpredicate\"o\n" +
 	"\vLabelFilter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x124\n" +
 	"\tfrom_walk\x18\x03 \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"<\n" +
 	"\fWalkProperty\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
-	"\bproperty\x18\x02 \x01(\tR\bproperty\"\x88\x04\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xbe\x04\n" +
 	"\x12GetContextResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1388,7 +1738,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x04walk\x18\b \x01(\v2\x0f.genpin.v1.WalkR\x04walk\x121\n" +
 	"\tdocuments\x18\t \x03(\v2\x13.genpin.v1.DocumentR\tdocuments\x124\n" +
 	"\x16invalid_document_count\x18\n" +
-	" \x01(\x04R\x14invalidDocumentCount\"\x81\x02\n" +
+	" \x01(\x04R\x14invalidDocumentCount\x124\n" +
+	"\x16has_applied_predicates\x18\v \x01(\bR\x14hasAppliedPredicates\"\x81\x02\n" +
 	"\fFeatureGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12/\n" +
@@ -1415,13 +1766,16 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x127\n" +
 	"\n" +
 	"properties\x18\x04 \x01(\v2\x17.google.protobuf.StructR\n" +
-	"properties\"\x8b\x01\n" +
+	"properties\"\xc4\x01\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12\x14\n" +
 	"\x05score\x18\x03 \x01(\x02R\x05score\x12\x16\n" +
 	"\x06labels\x18\x04 \x03(\tR\x06labels\x12\x12\n" +
-	"\x04text\x18\x05 \x01(\tR\x04text\"L\n" +
+	"\x04text\x18\x05 \x01(\tR\x04text\x127\n" +
+	"\n" +
+	"properties\x18\a \x01(\v2\x17.google.protobuf.StructR\n" +
+	"properties\"L\n" +
 	"\x13ContextRequestBatch\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.genpin.v1.ContextRequestR\brequests\"\x99\x01\n" +
 	"\x0eContextRequest\x12\x0e\n" +
@@ -1446,7 +1800,20 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
 	"\x11gateway_addresses\x18\x02 \x03(\tR\x10gatewayAddresses\x12)\n" +
-	"\x10outbox_addresses\x18\x03 \x03(\tR\x0foutboxAddresses2\x8f\x03\n" +
+	"\x10outbox_addresses\x18\x03 \x03(\tR\x0foutboxAddresses*\xad\x01\n" +
+	"\bOperator\x12\x18\n" +
+	"\x14OPERATOR_UNSPECIFIED\x10\x00\x12\x12\n" +
+	"\x0eOPERATOR_EQUAL\x10\x01\x12\x16\n" +
+	"\x12OPERATOR_LESS_THAN\x10\x02\x12\x14\n" +
+	"\x10OPERATOR_AT_MOST\x10\x03\x12\x19\n" +
+	"\x15OPERATOR_GREATER_THAN\x10\x04\x12\x15\n" +
+	"\x11OPERATOR_AT_LEAST\x10\x05\x12\x13\n" +
+	"\x0fOPERATOR_EXISTS\x10\x06*h\n" +
+	"\tValueType\x12\x1a\n" +
+	"\x16VALUE_TYPE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fVALUE_TYPE_TEXT\x10\x01\x12\x15\n" +
+	"\x11VALUE_TYPE_NUMBER\x10\x02\x12\x13\n" +
+	"\x0fVALUE_TYPE_TIME\x10\x032\x8f\x03\n" +
 	"\vReadService\x12I\n" +
 	"\n" +
 	"GetContext\x12\x1c.genpin.v1.GetContextRequest\x1a\x1d.genpin.v1.GetContextResponse\x12S\n" +
@@ -1467,74 +1834,90 @@ func file_genpin_v1_read_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_read_proto_rawDescData
 }
 
-var file_genpin_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_genpin_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_genpin_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_genpin_v1_read_proto_goTypes = []any{
-	(*GetContextRequest)(nil),        // 0: genpin.v1.GetContextRequest
-	(*FeatureQuery)(nil),             // 1: genpin.v1.FeatureQuery
-	(*WalkQuery)(nil),                // 2: genpin.v1.WalkQuery
-	(*DocumentQuery)(nil),            // 3: genpin.v1.DocumentQuery
-	(*LabelFilter)(nil),              // 4: genpin.v1.LabelFilter
-	(*WalkProperty)(nil),             // 5: genpin.v1.WalkProperty
-	(*GetContextResponse)(nil),       // 6: genpin.v1.GetContextResponse
-	(*FeatureGroup)(nil),             // 7: genpin.v1.FeatureGroup
-	(*Walk)(nil),                     // 8: genpin.v1.Walk
-	(*WalkStep)(nil),                 // 9: genpin.v1.WalkStep
-	(*Node)(nil),                     // 10: genpin.v1.Node
-	(*Document)(nil),                 // 11: genpin.v1.Document
-	(*ContextRequestBatch)(nil),      // 12: genpin.v1.ContextRequestBatch
-	(*ContextRequest)(nil),           // 13: genpin.v1.ContextRequest
-	(*ContextResultBatch)(nil),       // 14: genpin.v1.ContextResultBatch
-	(*ContextResult)(nil),            // 15: genpin.v1.ContextResult
-	(*WatchGenerationsRequest)(nil),  // 16: genpin.v1.WatchGenerationsRequest
-	(*WatchGenerationsResponse)(nil), // 17: genpin.v1.WatchGenerationsResponse
-	(*GetEndpointsRequest)(nil),      // 18: genpin.v1.GetEndpointsRequest
-	(*Endpoints)(nil),                // 19: genpin.v1.Endpoints
-	(*durationpb.Duration)(nil),      // 20: google.protobuf.Duration
-	(*PublicationBlocker)(nil),       // 21: genpin.v1.PublicationBlocker
-	(*structpb.Struct)(nil),          // 22: google.protobuf.Struct
-	(*Error)(nil),                    // 23: genpin.v1.Error
-	(*GetSchemaRequest)(nil),         // 24: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                   // 25: genpin.v1.Schema
+	(Operator)(0),                    // 0: genpin.v1.Operator
+	(ValueType)(0),                   // 1: genpin.v1.ValueType
+	(*GetContextRequest)(nil),        // 2: genpin.v1.GetContextRequest
+	(*FeatureQuery)(nil),             // 3: genpin.v1.FeatureQuery
+	(*WalkQuery)(nil),                // 4: genpin.v1.WalkQuery
+	(*HopFilter)(nil),                // 5: genpin.v1.HopFilter
+	(*Predicate)(nil),                // 6: genpin.v1.Predicate
+	(*DocumentQuery)(nil),            // 7: genpin.v1.DocumentQuery
+	(*LabelFilter)(nil),              // 8: genpin.v1.LabelFilter
+	(*WalkProperty)(nil),             // 9: genpin.v1.WalkProperty
+	(*GetContextResponse)(nil),       // 10: genpin.v1.GetContextResponse
+	(*FeatureGroup)(nil),             // 11: genpin.v1.FeatureGroup
+	(*Walk)(nil),                     // 12: genpin.v1.Walk
+	(*WalkStep)(nil),                 // 13: genpin.v1.WalkStep
+	(*Node)(nil),                     // 14: genpin.v1.Node
+	(*Document)(nil),                 // 15: genpin.v1.Document
+	(*ContextRequestBatch)(nil),      // 16: genpin.v1.ContextRequestBatch
+	(*ContextRequest)(nil),           // 17: genpin.v1.ContextRequest
+	(*ContextResultBatch)(nil),       // 18: genpin.v1.ContextResultBatch
+	(*ContextResult)(nil),            // 19: genpin.v1.ContextResult
+	(*WatchGenerationsRequest)(nil),  // 20: genpin.v1.WatchGenerationsRequest
+	(*WatchGenerationsResponse)(nil), // 21: genpin.v1.WatchGenerationsResponse
+	(*GetEndpointsRequest)(nil),      // 22: genpin.v1.GetEndpointsRequest
+	(*Endpoints)(nil),                // 23: genpin.v1.Endpoints
+	(*durationpb.Duration)(nil),      // 24: google.protobuf.Duration
+	(*PublicationBlocker)(nil),       // 25: genpin.v1.PublicationBlocker
+	(*structpb.Struct)(nil),          // 26: google.protobuf.Struct
+	(*Error)(nil),                    // 27: genpin.v1.Error
+	(*GetSchemaRequest)(nil),         // 28: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                   // 29: genpin.v1.Schema
 }
 var file_genpin_v1_read_proto_depIdxs = []int32{
-	1,  // 0: genpin.v1.GetContextRequest.features:type_name -> genpin.v1.FeatureQuery
-	2,  // 1: genpin.v1.GetContextRequest.walk:type_name -> genpin.v1.WalkQuery
-	3,  // 2: genpin.v1.GetContextRequest.documents:type_name -> genpin.v1.DocumentQuery
-	20, // 3: genpin.v1.GetContextRequest.max_staleness:type_name -> google.protobuf.Duration
-	4,  // 4: genpin.v1.DocumentQuery.filters:type_name -> genpin.v1.LabelFilter
-	5,  // 5: genpin.v1.LabelFilter.from_walk:type_name -> genpin.v1.WalkProperty
-	20, // 6: genpin.v1.GetContextResponse.staleness:type_name -> google.protobuf.Duration
-	20, // 7: genpin.v1.GetContextResponse.lease_duration:type_name -> google.protobuf.Duration
-	21, // 8: genpin.v1.GetContextResponse.publication_blocker:type_name -> genpin.v1.PublicationBlocker
-	7,  // 9: genpin.v1.GetContextResponse.features:type_name -> genpin.v1.FeatureGroup
-	8,  // 10: genpin.v1.GetContextResponse.walk:type_name -> genpin.v1.Walk
-	11, // 11: genpin.v1.GetContextResponse.documents:type_name -> genpin.v1.Document
-	22, // 12: genpin.v1.FeatureGroup.values:type_name -> google.protobuf.Struct
-	10, // 13: genpin.v1.Walk.start:type_name -> genpin.v1.Node
-	9,  // 14: genpin.v1.Walk.steps:type_name -> genpin.v1.WalkStep
-	22, // 15: genpin.v1.WalkStep.edge_properties:type_name -> google.protobuf.Struct
-	10, // 16: genpin.v1.WalkStep.target:type_name -> genpin.v1.Node
-	22, // 17: genpin.v1.Node.properties:type_name -> google.protobuf.Struct
-	13, // 18: genpin.v1.ContextRequestBatch.requests:type_name -> genpin.v1.ContextRequest
-	0,  // 19: genpin.v1.ContextRequest.request:type_name -> genpin.v1.GetContextRequest
-	15, // 20: genpin.v1.ContextResultBatch.results:type_name -> genpin.v1.ContextResult
-	6,  // 21: genpin.v1.ContextResult.response:type_name -> genpin.v1.GetContextResponse
-	23, // 22: genpin.v1.ContextResult.error:type_name -> genpin.v1.Error
-	0,  // 23: genpin.v1.ReadService.GetContext:input_type -> genpin.v1.GetContextRequest
-	12, // 24: genpin.v1.ReadService.StreamContexts:input_type -> genpin.v1.ContextRequestBatch
-	16, // 25: genpin.v1.ReadService.WatchGenerations:input_type -> genpin.v1.WatchGenerationsRequest
-	24, // 26: genpin.v1.ReadService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	18, // 27: genpin.v1.ReadService.GetEndpoints:input_type -> genpin.v1.GetEndpointsRequest
-	6,  // 28: genpin.v1.ReadService.GetContext:output_type -> genpin.v1.GetContextResponse
-	14, // 29: genpin.v1.ReadService.StreamContexts:output_type -> genpin.v1.ContextResultBatch
-	17, // 30: genpin.v1.ReadService.WatchGenerations:output_type -> genpin.v1.WatchGenerationsResponse
-	25, // 31: genpin.v1.ReadService.GetSchema:output_type -> genpin.v1.Schema
-	19, // 32: genpin.v1.ReadService.GetEndpoints:output_type -> genpin.v1.Endpoints
-	28, // [28:33] is the sub-list for method output_type
-	23, // [23:28] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 0: genpin.v1.GetContextRequest.features:type_name -> genpin.v1.FeatureQuery
+	4,  // 1: genpin.v1.GetContextRequest.walk:type_name -> genpin.v1.WalkQuery
+	7,  // 2: genpin.v1.GetContextRequest.documents:type_name -> genpin.v1.DocumentQuery
+	24, // 3: genpin.v1.GetContextRequest.max_staleness:type_name -> google.protobuf.Duration
+	5,  // 4: genpin.v1.WalkQuery.filters:type_name -> genpin.v1.HopFilter
+	6,  // 5: genpin.v1.HopFilter.edge:type_name -> genpin.v1.Predicate
+	6,  // 6: genpin.v1.HopFilter.node:type_name -> genpin.v1.Predicate
+	6,  // 7: genpin.v1.Predicate.all_of:type_name -> genpin.v1.Predicate
+	6,  // 8: genpin.v1.Predicate.any_of:type_name -> genpin.v1.Predicate
+	6,  // 9: genpin.v1.Predicate.none_of:type_name -> genpin.v1.Predicate
+	0,  // 10: genpin.v1.Predicate.operator:type_name -> genpin.v1.Operator
+	1,  // 11: genpin.v1.Predicate.type:type_name -> genpin.v1.ValueType
+	9,  // 12: genpin.v1.Predicate.from_walk:type_name -> genpin.v1.WalkProperty
+	8,  // 13: genpin.v1.DocumentQuery.filters:type_name -> genpin.v1.LabelFilter
+	6,  // 14: genpin.v1.DocumentQuery.predicate:type_name -> genpin.v1.Predicate
+	9,  // 15: genpin.v1.LabelFilter.from_walk:type_name -> genpin.v1.WalkProperty
+	24, // 16: genpin.v1.GetContextResponse.staleness:type_name -> google.protobuf.Duration
+	24, // 17: genpin.v1.GetContextResponse.lease_duration:type_name -> google.protobuf.Duration
+	25, // 18: genpin.v1.GetContextResponse.publication_blocker:type_name -> genpin.v1.PublicationBlocker
+	11, // 19: genpin.v1.GetContextResponse.features:type_name -> genpin.v1.FeatureGroup
+	12, // 20: genpin.v1.GetContextResponse.walk:type_name -> genpin.v1.Walk
+	15, // 21: genpin.v1.GetContextResponse.documents:type_name -> genpin.v1.Document
+	26, // 22: genpin.v1.FeatureGroup.values:type_name -> google.protobuf.Struct
+	14, // 23: genpin.v1.Walk.start:type_name -> genpin.v1.Node
+	13, // 24: genpin.v1.Walk.steps:type_name -> genpin.v1.WalkStep
+	26, // 25: genpin.v1.WalkStep.edge_properties:type_name -> google.protobuf.Struct
+	14, // 26: genpin.v1.WalkStep.target:type_name -> genpin.v1.Node
+	26, // 27: genpin.v1.Node.properties:type_name -> google.protobuf.Struct
+	26, // 28: genpin.v1.Document.properties:type_name -> google.protobuf.Struct
+	17, // 29: genpin.v1.ContextRequestBatch.requests:type_name -> genpin.v1.ContextRequest
+	2,  // 30: genpin.v1.ContextRequest.request:type_name -> genpin.v1.GetContextRequest
+	19, // 31: genpin.v1.ContextResultBatch.results:type_name -> genpin.v1.ContextResult
+	10, // 32: genpin.v1.ContextResult.response:type_name -> genpin.v1.GetContextResponse
+	27, // 33: genpin.v1.ContextResult.error:type_name -> genpin.v1.Error
+	2,  // 34: genpin.v1.ReadService.GetContext:input_type -> genpin.v1.GetContextRequest
+	16, // 35: genpin.v1.ReadService.StreamContexts:input_type -> genpin.v1.ContextRequestBatch
+	20, // 36: genpin.v1.ReadService.WatchGenerations:input_type -> genpin.v1.WatchGenerationsRequest
+	28, // 37: genpin.v1.ReadService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	22, // 38: genpin.v1.ReadService.GetEndpoints:input_type -> genpin.v1.GetEndpointsRequest
+	10, // 39: genpin.v1.ReadService.GetContext:output_type -> genpin.v1.GetContextResponse
+	18, // 40: genpin.v1.ReadService.StreamContexts:output_type -> genpin.v1.ContextResultBatch
+	21, // 41: genpin.v1.ReadService.WatchGenerations:output_type -> genpin.v1.WatchGenerationsResponse
+	29, // 42: genpin.v1.ReadService.GetSchema:output_type -> genpin.v1.Schema
+	23, // 43: genpin.v1.ReadService.GetEndpoints:output_type -> genpin.v1.Endpoints
+	39, // [39:44] is the sub-list for method output_type
+	34, // [34:39] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_read_proto_init() }
@@ -1548,13 +1931,14 @@ func file_genpin_v1_read_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_read_proto_rawDesc), len(file_genpin_v1_read_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   20,
+			NumEnums:      2,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_genpin_v1_read_proto_goTypes,
 		DependencyIndexes: file_genpin_v1_read_proto_depIdxs,
+		EnumInfos:         file_genpin_v1_read_proto_enumTypes,
 		MessageInfos:      file_genpin_v1_read_proto_msgTypes,
 	}.Build()
 	File_genpin_v1_read_proto = out.File

@@ -9,6 +9,7 @@ package genpinv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	structpb "google.golang.org/protobuf/types/known/structpb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -601,6 +602,7 @@ type HostWalk struct {
 	Cursor [][]byte `protobuf:"bytes,5,rep,name=cursor,proto3" json:"cursor,omitempty"`
 	// Excludes cursor.
 	Collectors    []*HostWalkCollector `protobuf:"bytes,6,rep,name=collectors,proto3" json:"collectors,omitempty"`
+	Filters       []*HopFilter         `protobuf:"bytes,7,rep,name=filters,proto3" json:"filters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -677,6 +679,13 @@ func (x *HostWalk) GetCollectors() []*HostWalkCollector {
 	return nil
 }
 
+func (x *HostWalk) GetFilters() []*HopFilter {
+	if x != nil {
+		return x.Filters
+	}
+	return nil
+}
+
 // HostWalkCollector asks for the distinct values of one property of the nodes at one hop.
 type HostWalkCollector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -744,9 +753,11 @@ type HostWalkResult struct {
 	IsFinished bool              `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	Progress   *HostWalkProgress `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
 	// The id of the vertex at next_cursor. Without it, the page token has no term.
-	NextId        []byte `protobuf:"bytes,7,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextId []byte `protobuf:"bytes,7,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
+	// Set if the walk has filters. A gateway reads such a walk with lookups if the result lacks it.
+	HasAppliedFilters bool `protobuf:"varint,8,opt,name=has_applied_filters,json=hasAppliedFilters,proto3" json:"has_applied_filters,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HostWalkResult) Reset() {
@@ -826,6 +837,13 @@ func (x *HostWalkResult) GetNextId() []byte {
 		return x.NextId
 	}
 	return nil
+}
+
+func (x *HostWalkResult) GetHasAppliedFilters() bool {
+	if x != nil {
+		return x.HasAppliedFilters
+	}
+	return false
 }
 
 type HostWalkValues struct {
@@ -1100,6 +1118,9 @@ type SearchQuery struct {
 	ValuesAfterGeneration uint64 `protobuf:"varint,7,opt,name=values_after_generation,json=valuesAfterGeneration,proto3" json:"values_after_generation,omitempty"`
 	// Any hit may carry its value, although include_values is false, and that value may lack its text.
 	PrefersLabels bool `protobuf:"varint,8,opt,name=prefers_labels,json=prefersLabels,proto3" json:"prefers_labels,omitempty"`
+	// A document must match it too. A comparison with from_walk has the walk's texts in values, and those that are not
+	// of its type are ignored.
+	Predicate     *Predicate `protobuf:"bytes,9,opt,name=predicate,proto3" json:"predicate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1190,6 +1211,13 @@ func (x *SearchQuery) GetPrefersLabels() bool {
 	return false
 }
 
+func (x *SearchQuery) GetPredicate() *Predicate {
+	if x != nil {
+		return x.Predicate
+	}
+	return nil
+}
+
 type LabelSet struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Labels []string               `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
@@ -1259,8 +1287,10 @@ type SearchResult struct {
 	Error *Error       `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The documents of the query's shards whose value is a mark at the query's generation.
 	InvalidDocumentCount uint64 `protobuf:"varint,3,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set if the query has a predicate. A read fails with CAPABILITY_MISSING if the result lacks it.
+	HasAppliedPredicate bool `protobuf:"varint,4,opt,name=has_applied_predicate,json=hasAppliedPredicate,proto3" json:"has_applied_predicate,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SearchResult) Reset() {
@@ -1312,6 +1342,13 @@ func (x *SearchResult) GetInvalidDocumentCount() uint64 {
 		return x.InvalidDocumentCount
 	}
 	return 0
+}
+
+func (x *SearchResult) GetHasAppliedPredicate() bool {
+	if x != nil {
+		return x.HasAppliedPredicate
+	}
+	return false
 }
 
 type SearchHit struct {
@@ -1383,12 +1420,13 @@ func (x *SearchHit) GetValue() []byte {
 	return nil
 }
 
-// StoredDocument is a document's value, encoded in field order. The numbers of labels and text
-// equal those in Document, so a gateway copies the bytes before the vector into its response.
+// StoredDocument is a document's value. Its fields are encoded in the order below, which a replica must keep. Their
+// numbers equal those in Document, so a gateway copies the bytes before the text or the vector into its response.
 type StoredDocument struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Labels []string               `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
-	Text   string                 `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Labels     []string               `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
+	Properties *structpb.Struct       `protobuf:"bytes,7,opt,name=properties,proto3" json:"properties,omitempty"`
+	Text       string                 `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
 	// Absent for a document without a vector.
 	Vector        []float32 `protobuf:"fixed32,6,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1432,6 +1470,13 @@ func (x *StoredDocument) GetLabels() []string {
 	return nil
 }
 
+func (x *StoredDocument) GetProperties() *structpb.Struct {
+	if x != nil {
+		return x.Properties
+	}
+	return nil
+}
+
 func (x *StoredDocument) GetText() string {
 	if x != nil {
 		return x.Text
@@ -1450,7 +1495,7 @@ var File_genpin_v1_store_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_store_proto_rawDesc = "" +
 	"\n" +
-	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"\x13\n" +
+	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x14genpin/v1/read.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x13\n" +
 	"\x11ListShardsRequest\",\n" +
 	"\x12ListShardsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xda\x01\n" +
@@ -1499,7 +1544,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x03Row\x12\x16\n" +
 	"\x06subkey\x18\x01 \x01(\fR\x06subkey\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12-\n" +
-	"\x12written_generation\x18\x03 \x01(\x04R\x11writtenGeneration\"\xe0\x01\n" +
+	"\x12written_generation\x18\x03 \x01(\x04R\x11writtenGeneration\"\x90\x02\n" +
 	"\bHostWalk\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1511,10 +1556,11 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x06cursor\x18\x05 \x03(\fR\x06cursor\x12<\n" +
 	"\n" +
 	"collectors\x18\x06 \x03(\v2\x1c.genpin.v1.HostWalkCollectorR\n" +
-	"collectors\"A\n" +
+	"collectors\x12.\n" +
+	"\afilters\x18\a \x03(\v2\x14.genpin.v1.HopFilterR\afilters\"A\n" +
 	"\x11HostWalkCollector\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
-	"\bproperty\x18\x02 \x01(\tR\bproperty\"\x99\x02\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xc9\x02\n" +
 	"\x0eHostWalkResult\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -1524,7 +1570,8 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinished\x127\n" +
 	"\bprogress\x18\x06 \x01(\v2\x1b.genpin.v1.HostWalkProgressR\bprogress\x12\x17\n" +
-	"\anext_id\x18\a \x01(\fR\x06nextId\"(\n" +
+	"\anext_id\x18\a \x01(\fR\x06nextId\x12.\n" +
+	"\x13has_applied_filters\x18\b \x01(\bR\x11hasAppliedFilters\"(\n" +
 	"\x0eHostWalkValues\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\"\xda\x01\n" +
 	"\x10HostWalkProgress\x12\x1d\n" +
@@ -1547,7 +1594,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x12scanned_through_id\x18\n" +
 	" \x01(\fR\x10scannedThroughId\x12#\n" +
 	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
-	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xa0\x02\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xd4\x02\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1558,22 +1605,27 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x0einclude_values\x18\x05 \x01(\bR\rincludeValues\x12\x16\n" +
 	"\x06shards\x18\x06 \x03(\rR\x06shards\x126\n" +
 	"\x17values_after_generation\x18\a \x01(\x04R\x15valuesAfterGeneration\x12%\n" +
-	"\x0eprefers_labels\x18\b \x01(\bR\rprefersLabels\"[\n" +
+	"\x0eprefers_labels\x18\b \x01(\bR\rprefersLabels\x122\n" +
+	"\tpredicate\x18\t \x01(\v2\x14.genpin.v1.PredicateR\tpredicate\"[\n" +
 	"\bLabelSet\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
-	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\x96\x01\n" +
+	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\xca\x01\n" +
 	"\fSearchResult\x12(\n" +
 	"\x04hits\x18\x01 \x03(\v2\x14.genpin.v1.SearchHitR\x04hits\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.genpin.v1.ErrorR\x05error\x124\n" +
-	"\x16invalid_document_count\x18\x03 \x01(\x04R\x14invalidDocumentCount\"v\n" +
+	"\x16invalid_document_count\x18\x03 \x01(\x04R\x14invalidDocumentCount\x122\n" +
+	"\x15has_applied_predicate\x18\x04 \x01(\bR\x13hasAppliedPredicate\"v\n" +
 	"\tSearchHit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x02R\x05score\x12-\n" +
 	"\x12written_generation\x18\x03 \x01(\x04R\x11writtenGeneration\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"T\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\"\x8d\x01\n" +
 	"\x0eStoredDocument\x12\x16\n" +
-	"\x06labels\x18\x04 \x03(\tR\x06labels\x12\x12\n" +
+	"\x06labels\x18\x04 \x03(\tR\x06labels\x127\n" +
+	"\n" +
+	"properties\x18\a \x01(\v2\x17.google.protobuf.StructR\n" +
+	"properties\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x12\x16\n" +
 	"\x06vector\x18\x06 \x03(\x02R\x06vector2\xdd\x01\n" +
 	"\fStoreService\x12E\n" +
@@ -1618,8 +1670,11 @@ var file_genpin_v1_store_proto_goTypes = []any{
 	(*TermRange)(nil),          // 19: genpin.v1.TermRange
 	(Store)(0),                 // 20: genpin.v1.Store
 	(*Error)(nil),              // 21: genpin.v1.Error
-	(*GetSchemaRequest)(nil),   // 22: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),             // 23: genpin.v1.Schema
+	(*HopFilter)(nil),          // 22: genpin.v1.HopFilter
+	(*Predicate)(nil),          // 23: genpin.v1.Predicate
+	(*structpb.Struct)(nil),    // 24: google.protobuf.Struct
+	(*GetSchemaRequest)(nil),   // 25: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),             // 26: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
@@ -1634,24 +1689,27 @@ var file_genpin_v1_store_proto_depIdxs = []int32{
 	7,  // 9: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
 	21, // 10: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
 	9,  // 11: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	21, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
-	11, // 13: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
-	12, // 14: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
-	13, // 15: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
-	15, // 16: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	17, // 17: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	21, // 18: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	2,  // 19: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	22, // 20: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	0,  // 21: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
-	3,  // 22: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	23, // 23: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	1,  // 24: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
-	22, // [22:25] is the sub-list for method output_type
-	19, // [19:22] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	22, // 12: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
+	21, // 13: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	11, // 14: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
+	12, // 15: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
+	13, // 16: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
+	15, // 17: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	23, // 18: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
+	17, // 19: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	21, // 20: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	24, // 21: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
+	2,  // 22: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	25, // 23: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	0,  // 24: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
+	3,  // 25: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	26, // 26: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	1,  // 27: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_store_proto_init() }
@@ -1660,6 +1718,7 @@ func file_genpin_v1_store_proto_init() {
 		return
 	}
 	file_genpin_v1_common_proto_init()
+	file_genpin_v1_read_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -56,6 +56,7 @@ type documentSummary struct {
 	digest, digestWithoutText uint64
 	vector                    source.VectorID
 	model                     int
+	hasExcludedCategory       bool
 }
 
 func (c *comparer) summarizeDocument(key source.Key, stamp source.Stamp) *documentSummary {
@@ -67,12 +68,13 @@ func (c *comparer) summarizeDocument(key source.Key, stamp source.Stamp) *docume
 	document := dataset.GetDocument(key, stamp)
 	dataset.FillVector(c.scratchVector, document.Vector)
 	*summary = documentSummary{
-		stamp:             stamp,
-		norm:              math.Sqrt(computeDot(c.scratchVector, c.scratchVector)),
-		digest:            digestDocument(document.Text, document.Labels[:]),
-		digestWithoutText: digestDocument("", document.Labels[:]),
-		vector:            document.Vector,
-		model:             document.Model,
+		stamp:               stamp,
+		norm:                math.Sqrt(computeDot(c.scratchVector, c.scratchVector)),
+		digest:              digestDocument(document.Text, document.Labels[:]),
+		digestWithoutText:   digestDocument("", document.Labels[:]),
+		vector:              document.Vector,
+		model:               document.Model,
+		hasExcludedCategory: document.Labels[0] == source.ExcludedCategory,
 	}
 	return summary
 }
@@ -162,13 +164,18 @@ func (c *comparer) compareFeatures() *mismatch {
 	return c.compareRows(c.expectations, c.observation.features)
 }
 
-// appendStep appends the edge to node, and node, if both exist.
+// isHidden reports whether the answer must lack a version, because it is a delete or a hop filter rejects it.
+func (c *comparer) isHidden(version expectation) bool {
+	return version.stamp.IsDelete() || c.observation.query.HasPredicates && c.model.dataset.IsFilteredOut(version.key, version.stamp)
+}
+
+// appendStep appends the edge to node, and node, unless either is hidden.
 func (c *comparer) appendStep(node source.Key) (target expectation, exists bool) {
 	edge := c.resolve(node.GetEdge())
 	if edge.stamp.IsDelete() {
 		return target, false
 	}
-	if target = c.resolve(node); target.stamp.IsDelete() {
+	if target = c.resolve(node); c.isHidden(target) {
 		return target, false
 	}
 	c.expectations = append(c.expectations, edge, target)
@@ -186,6 +193,7 @@ func (c *comparer) compareWalk() *mismatch {
 		}
 	}
 	c.expectations, o.modelMask = c.expectations[:0], 0
+	o.isModelMaskUnknown = false
 	for contract := range source.MaxContractCount {
 		if _, exists := c.appendStep(source.NewKey(source.KindContract, customer, contract, 0)); !exists {
 			continue
@@ -196,7 +204,7 @@ func (c *comparer) compareWalk() *mismatch {
 			}
 		}
 	}
-	if !o.query.HasFilter {
+	if !o.query.HasFilter && !o.query.HasPredicates {
 		o.modelMask = allModels
 	}
 	if len(o.steps) > 2*source.PageSize {
@@ -206,6 +214,7 @@ func (c *comparer) compareWalk() *mismatch {
 	if isPaginated := o.hasNextPage || o.query.SkippedStepCount > 0; isPaginated && c.hasUncertainWalk {
 		// A page does not show which uncertain writes the other pages hold, so its bounds and the filter are unknown.
 		o.modelMask = 0
+		o.isModelMaskUnknown = true
 		return c.compareEach(o.steps)
 	}
 	page := c.expectations[start:]
@@ -241,7 +250,10 @@ func (c *comparer) compareDocuments() *mismatch {
 			return c.diagnose(expected)
 		}
 		document := c.summarizeDocument(hit.key, expected.stamp)
-		if o.modelMask != 0 && o.modelMask>>document.model&1 == 0 {
+		if o.query.HasPredicates && document.hasExcludedCategory {
+			return &mismatch{"P8", fmt.Sprintf("%v has the label %s, which the predicate excludes", hit.key, source.ExcludedCategory)}
+		}
+		if !o.isModelMaskUnknown && o.modelMask>>document.model&1 == 0 {
 			return &mismatch{"P8", fmt.Sprintf("%v has model %d, which the walk's filter excludes", hit.key, document.model)}
 		}
 		score := dataset.ComputeDot(c.queryVector, document.vector) / document.norm

@@ -10,10 +10,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/bench/profile"
 	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/predicate/predicatetest"
 )
 
 const (
@@ -76,12 +78,13 @@ func (s snapshot) getNode(id string) *genpinv1.Node {
 	return &genpinv1.Node{Id: id, WrittenGeneration: stored.generation, Type: stored.GetPutNode().Type, Properties: stored.GetPutNode().Properties}
 }
 
-func (s snapshot) listSteps(id string, hop uint32) (steps []*genpinv1.WalkStep) {
+func (s snapshot) listSteps(id string, hop uint32, filters []*genpinv1.HopFilter) (steps []*genpinv1.WalkStep) {
 	for _, edge := range s.scan("edge " + id + " ") {
-		if target := s.getNode(edge.GetPutEdge().TargetId); target != nil {
+		target := s.getNode(edge.GetPutEdge().TargetId)
+		if target != nil && predicatetest.MatchStep(filters, int(hop), edge.GetPutEdge().Properties, target.Properties) {
 			steps = append(steps, &genpinv1.WalkStep{Hop: hop, SourceId: id, EdgeProperties: edge.GetPutEdge().Properties, EdgeWrittenGeneration: edge.generation, Target: target})
 			if hop == 1 {
-				steps = append(steps, s.listSteps(target.Id, 2)...)
+				steps = append(steps, s.listSteps(target.Id, 2, filters)...)
 			}
 		}
 	}
@@ -90,6 +93,10 @@ func (s snapshot) listSteps(id string, hop uint32) (steps []*genpinv1.WalkStep) 
 
 // search returns every matching document in order.
 func (s snapshot) search(query *genpinv1.DocumentQuery, steps []*genpinv1.WalkStep) (documents []*genpinv1.Document) {
+	walkNodes := map[uint32][]*structpb.Struct{}
+	for _, step := range steps {
+		walkNodes[step.Hop] = append(walkNodes[step.Hop], step.Target.Properties)
+	}
 	for _, stored := range s.scan("document ") {
 		put := stored.GetPutDocument()
 		isMatch := len(query.Filters) == 0 || slices.ContainsFunc(steps, func(step *genpinv1.WalkStep) bool {
@@ -104,7 +111,7 @@ func (s snapshot) search(query *genpinv1.DocumentQuery, steps []*genpinv1.WalkSt
 		if !query.OmitText {
 			document.Text = put.Text
 		}
-		if isMatch {
+		if isMatch && predicatetest.Match(query.Predicate, predicatetest.Item{Labels: put.Labels, WalkNodes: walkNodes}) {
 			documents = append(documents, document)
 		}
 	}
@@ -197,7 +204,7 @@ func (f *fixture) answer(query source.Query, generation uint64, state snapshot) 
 			response.Features = append(response.Features, &genpinv1.FeatureGroup{Name: put.Group, WrittenGeneration: group.generation, PackedRow: slices.Clone(put.PackedRow)})
 		}
 	}
-	steps := state.listSteps(request.Walk.StartNodeId, 1)
+	steps := state.listSteps(request.Walk.StartNodeId, 1, request.Walk.Filters)
 	response.Walk = &genpinv1.Walk{Start: state.getNode(request.Walk.StartNodeId), Steps: steps[query.SkippedStepCount:]}
 	if len(response.Walk.Steps) > source.PageSize {
 		response.Walk.Steps, response.Walk.NextPageToken = response.Walk.Steps[:source.PageSize], "page"

@@ -28,9 +28,10 @@ type observation struct {
 	items                             []item
 	features, start, steps, documents []item
 	scores                            []float32
-	// modelMask is the set of device models that documents may have, or 0 if uncertain writes leave it open.
-	// A walk always has a device. The comparison sets it.
-	modelMask uint64
+	// modelMask is the set of device models that documents may have. It is 0 if uncertain writes leave it open, and
+	// isModelMaskUnknown is then set. The comparison sets both.
+	modelMask          uint64
+	isModelMaskUnknown bool
 }
 
 // maxPooledItemCount keeps the memory of the rare large walks out of observationPool.

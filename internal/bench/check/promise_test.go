@@ -29,6 +29,7 @@ func TestAcceptsCorrectHistory(t *testing.T) {
 		f.RecordReceipt(f.getReceipt(1))
 		query := f.dataset.DrawQuery(&f.random)
 		query.HasFilter, query.OmitText = i%3 == 0, i%5 == 0
+		query.HasPredicates = i%4 == 0
 		f.record(Read{Query: query}, f.answerAt(query, f.generation))
 		require.Equal(t, 1, f.Advance(), "the answer must wait for the receipt of stream 0")
 		f.RecordReceipt(f.getReceipt(0))
@@ -40,6 +41,18 @@ func TestAcceptsCorrectHistory(t *testing.T) {
 	report := f.requireViolations()
 	require.Equal(t, 2*readCount, report.CheckedCount)
 	require.Equal(t, 2*readCount, report.BruteForceCount)
+}
+
+// recordWithPredicates records a read with predicates for each customer, with the answer that plantError leaves.
+func (f *fixture) recordWithPredicates(plantError func(response, unfiltered *genpinv1.GetContextResponse)) {
+	for customer := range uint32(f.dataset.Profile.CustomerCount) {
+		query := f.drawQuery(customer)
+		unfiltered := f.answerAt(query, openGeneration)
+		query.HasPredicates = true
+		response := f.answerAt(query, openGeneration)
+		plantError(response, unfiltered)
+		f.record(Read{Query: query}, response)
+	}
 }
 
 // Each history breaks the promise that starts its name.
@@ -167,6 +180,15 @@ var brokenHistories = map[string]func(f *fixture){
 		response := f.answerAt(query, openGeneration)
 		query.HasFilter = true
 		f.record(Read{Query: query}, response)
+	},
+	"P2 a hop filter is ignored": func(f *fixture) {
+		f.recordWithPredicates(func(response, unfiltered *genpinv1.GetContextResponse) { response.Walk = unfiltered.Walk })
+	},
+	"P8 the predicate on documents is ignored": func(f *fixture) {
+		f.recordWithPredicates(func(response, unfiltered *genpinv1.GetContextResponse) { response.Documents = unfiltered.Documents })
+	},
+	"P8 a search with a predicate returns nothing": func(f *fixture) {
+		f.recordWithPredicates(func(response, _ *genpinv1.GetContextResponse) { response.Documents = nil })
 	},
 	"P8 a filtered search returns nothing": func(f *fixture) {
 		query := f.drawQuery(0)

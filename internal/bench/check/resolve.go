@@ -55,7 +55,7 @@ func (c *comparer) resolveUncertainWrites(found version, expected expectation) e
 	}
 	observed, isObserved := findItem(c.observation.items, key)
 	for _, alternative := range alternatives {
-		if isObserved && c.matches(alternative, observed) || !isObserved && alternative.stamp.IsDelete() {
+		if isObserved && c.matches(alternative, observed) || !isObserved && c.isHidden(alternative) {
 			return alternative
 		}
 	}

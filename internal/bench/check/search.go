@@ -75,7 +75,8 @@ func (c *Checker) checkDocumentRank(key source.Key, samples []*sampledSearch, un
 		document := dataset.GetDocument(key, found.stamp)
 		fillUnitVector(unit, scratch, dataset, document.Vector)
 		for _, sample := range visibleTo {
-			if sample.modelMask>>document.Model&1 == 0 {
+			isExcluded := sample.query.HasPredicates && document.Labels[0] == source.ExcludedCategory
+			if isExcluded || sample.modelMask>>document.Model&1 == 0 {
 				continue
 			}
 			score := computeDot(sample.vector, unit)

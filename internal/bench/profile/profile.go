@@ -88,6 +88,8 @@ type ReadMix struct {
 	LeaseShare   float64 `yaml:"lease_share"`
 	FilterShare  float64 `yaml:"filter_share"`
 	BoundedShare float64 `yaml:"bounded_share"`
+	// PredicateShare is a share of the reads of every kind.
+	PredicateShare float64 `yaml:"predicate_share"`
 	// SessionShare is a share of the default reads.
 	SessionShare float64       `yaml:"session_share"`
 	MaxLeaseAge  time.Duration `yaml:"max_lease_age"`
@@ -268,6 +270,7 @@ func (p *Profile) validate() error {
 		checkRange("read_mix.lease_share", mix.LeaseShare, 0, 1),
 		checkRange("read_mix.filter_share", mix.FilterShare, 0, math.Nextafter(1-mix.LeaseShare, 2)),
 		checkRange("read_mix.bounded_share", mix.BoundedShare, 0, math.Nextafter(1-mix.LeaseShare-mix.FilterShare, 2)),
+		checkRange("read_mix.predicate_share", mix.PredicateShare, 0, 1),
 		checkRange("read_mix.session_share", mix.SessionShare, 0, 1),
 		checkRange("read_mix.max_lease_age", mix.MaxLeaseAge, 0, time.Minute),
 		checkRange("read_mix.max_staleness", mix.MaxStaleness, time.Millisecond, time.Hour),

@@ -106,8 +106,11 @@ type Query struct {
 	HasDocuments bool
 	// HasFilter restricts the documents to the models of the walk's devices.
 	HasFilter bool
-	OmitText  bool
-	Vector    VectorID
+	// HasPredicates leaves out the nodes that IsFilteredOut names, restricts the documents as HasFilter does, and
+	// excludes those of ExcludedCategory.
+	HasPredicates bool
+	OmitText      bool
+	Vector        VectorID
 	// SkippedStepCount is the number of steps on the earlier pages of the walk.
 	SkippedStepCount int
 }
@@ -143,6 +146,9 @@ func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetC
 	id := NewKey(KindCustomer, query.Customer, 0, 0).FormatID()
 	buffer.walk = genpinv1.WalkQuery{StartNodeId: id, EdgeTypes: walkEdgeTypes}
 	buffer.request = genpinv1.GetContextRequest{Walk: &buffer.walk}
+	if query.HasPredicates {
+		buffer.walk.Filters = hopFilters
+	}
 	if query.HasFeatures {
 		buffer.features = genpinv1.FeatureQuery{EntityId: id, Packed: true}
 		buffer.request.Features = &buffer.features
@@ -151,6 +157,9 @@ func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetC
 		vector := slices.Grow(buffer.documents.Vector[:0], d.Profile.Dimension)[:d.Profile.Dimension]
 		d.FillVector(vector, query.Vector)
 		buffer.documents = genpinv1.DocumentQuery{Vector: vector, OmitText: query.OmitText}
+		if query.HasPredicates {
+			buffer.documents.Predicate = documentPredicate
+		}
 		if query.HasFilter {
 			buffer.documents.Filters = modelFilters
 		}

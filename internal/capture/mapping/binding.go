@@ -50,6 +50,8 @@ type field struct {
 	cellIndex   int
 	// isTypeDeclared is true if the mapping file sets featureType, and so asks for rounding to a float type.
 	isTypeDeclared bool
+	// isLabel distinguishes a document's labels from its properties.
+	isLabel bool
 }
 
 // ColumnUse lists the columns of one mapping by name.
@@ -119,43 +121,67 @@ func (b *Binding) bindItem(item *boundItem) (err error) {
 }
 
 func (b *Binding) bindFields(item *boundItem) error {
-	names := item.selection.names
-	if item.selection.isAll {
-		for _, column := range b.columns {
-			names = append(names, column.Name)
-		}
+	names := b.listSelectedColumns(item.selection)
+	propertyNames := b.listSelectedColumns(item.document.Properties)
+	if item.document.Properties.isAll {
+		// A document has these two already, and they exceed the limits of its properties.
+		propertyNames = slices.DeleteFunc(propertyNames, func(name string) bool {
+			return name == item.document.Text || name == item.document.Vector
+		})
 	}
 	for _, name := range slices.Concat(slices.Sorted(maps.Keys(item.rename)), slices.Sorted(maps.Keys(item.types))) {
-		if !slices.Contains(names, name) {
+		if !slices.Contains(names, name) && !slices.Contains(propertyNames, name) {
 			return fmt.Errorf("rename or types has column %q, which is not selected", name)
 		}
 	}
-	for _, name := range names {
-		index, err := b.useColumn(item, name)
-		if err != nil {
+	for position, name := range slices.Concat(names, propertyNames) {
+		if err := b.bindField(item, name, item.kind == documentKind && position < len(names)); err != nil {
 			return err
 		}
-		bound := field{name: cmp.Or(item.rename[name], name), columnIndex: index}
-		bound.featureType = cmp.Or(columnTypeByName[item.types[name]], b.columns[index].Type.getFeatureType())
-		bound.isTypeDeclared = item.types[name] != ""
-		if item.kind == documentKind {
-			if err := cmp.Or(checkLabelName(bound.name), b.columns[index].checkLabelUse()); err != nil {
-				return err
-			}
-		}
-		if item.kind != documentKind && slices.ContainsFunc(item.fields, func(other field) bool { return other.name == bound.name }) {
-			return fmt.Errorf("two columns have the name %q", bound.name)
-		}
-		item.fields = append(item.fields, bound)
 	}
 	return nil
+}
+
+func (b *Binding) listSelectedColumns(selection columnSelection) (names []string) {
+	if !selection.isAll {
+		return selection.names
+	}
+	for _, column := range b.columns {
+		names = append(names, column.Name)
+	}
+	return names
+}
+
+func (b *Binding) bindField(item *boundItem, columnName string, isLabel bool) error {
+	index, err := b.useColumn(item, columnName)
+	if err != nil {
+		return err
+	}
+	bound := field{name: cmp.Or(item.rename[columnName], columnName), columnIndex: index, isLabel: isLabel}
+	bound.featureType = cmp.Or(columnTypeByName[item.types[columnName]], b.columns[index].Type.getFeatureType())
+	bound.isTypeDeclared = item.types[columnName] != ""
+	hasSameName := func(other field) bool { return other.name == bound.name && !other.isLabel }
+	switch {
+	case isLabel:
+		err = cmp.Or(checkLabelName(bound.name), b.columns[index].checkLabelUse())
+	case slices.ContainsFunc(item.fields, hasSameName):
+		err = fmt.Errorf("two columns have the name %q", bound.name)
+	case item.kind == documentKind:
+		err = checkName("property", bound.name)
+	}
+	item.fields = append(item.fields, bound)
+	return err
 }
 
 func checkLabelName(name string) error {
 	if strings.Contains(name, "=") {
 		return fmt.Errorf("label %q must not contain \"=\"; rename it", name)
 	}
-	if err := schema.CheckName("label", name); err != nil {
+	return checkName("label", name)
+}
+
+func checkName(use, name string) error {
+	if err := schema.CheckName(use, name); err != nil {
 		return err
 	}
 	return nil

@@ -62,7 +62,7 @@ func canDisagree(x, y Column) bool {
 	})
 }
 
-// ListFilterRestrictions returns the labels and node properties, of any names, between which a filter from a walk could
+// ListFilterRestrictions returns the labels (or properties) of documents and the properties of nodes, of any names, between which a filter from a walk could
 // find other documents than a join in SQL. The stream and the generations are not set.
 func ListFilterRestrictions(bindings []*Binding) []*genpinv1.FilterRestriction {
 	labelGroups := groupFieldsByType(bindings, documentKind)
@@ -135,7 +135,10 @@ func CheckComparedTypes(bindings []*Binding) error {
 		for _, item := range b.items {
 			if item.kind == documentKind {
 				for _, label := range item.fields {
-					groupByLabel[label.name] = append(groupByLabel[label.name], b.getComparedColumn(label.columnIndex))
+					// A document's property can also be compared as a number or time, so only FilterRestrictions limit it.
+					if label.isLabel {
+						groupByLabel[label.name] = append(groupByLabel[label.name], b.getComparedColumn(label.columnIndex))
+					}
 				}
 			} else if err := b.addPlaceholders(groupByPlaceholder, item); err != nil {
 				return err

@@ -266,12 +266,22 @@ func (s rowSource) explainRefusal(refusal *apierror.Error) (columnIndex int, isO
 	if isVectorRefusal(refusal) {
 		return s.item.vectorIndex, false, refusal
 	}
-	optionalIndexes := []int{s.item.textIndex}
+	var optionalIndexes []int
+	if fieldPath != "properties" {
+		optionalIndexes = []int{s.item.textIndex}
+	}
 	for _, bound := range s.item.fields {
-		if fieldPath == "properties."+bound.name {
+		isRefusedProperty := !bound.isLabel && fieldPath == "properties."+bound.name
+		if isRefusedProperty && refusal.Reason == apierror.LimitExceeded {
+			return bound.columnIndex, true, refusal
+		}
+		if isRefusedProperty {
+			// The refusal quotes the value.
 			return bound.columnIndex, true, fmt.Errorf("the value has more than %d levels of nesting", limits.MaxPropertyDepth)
 		}
-		optionalIndexes = append(optionalIndexes, bound.columnIndex)
+		if !bound.isLabel || fieldPath != "properties" {
+			optionalIndexes = append(optionalIndexes, bound.columnIndex)
+		}
 	}
 	optionalIndexes = slices.DeleteFunc(optionalIndexes, func(index int) bool { return index < 0 || s.isOmitted(index) })
 	if len(optionalIndexes) == 0 {
@@ -364,11 +374,14 @@ func (s rowSource) packFeatures() ([]byte, error) {
 }
 
 func (s rowSource) newProperties() (*structpb.Struct, error) {
-	if len(s.item.fields) == 0 {
+	if !slices.ContainsFunc(s.item.fields, func(bound field) bool { return !bound.isLabel }) {
 		return nil, nil
 	}
 	properties := &structpb.Struct{Fields: make(map[string]*structpb.Value, len(s.item.fields))}
 	for _, bound := range s.item.fields {
+		if bound.isLabel {
+			continue
+		}
 		if err := s.visitValue(bound.columnIndex, func(text []byte) error {
 			value, err := parseProperty(s.columns[bound.columnIndex], text)
 			if err == nil {
@@ -382,9 +395,15 @@ func (s rowSource) newProperties() (*structpb.Struct, error) {
 	return properties, nil
 }
 
-// fillDocument sets the labels and the text.
-func (s rowSource) fillDocument(put *genpinv1.PutDocument) error {
+// fillDocument sets the properties, the labels and the text.
+func (s rowSource) fillDocument(put *genpinv1.PutDocument) (err error) {
+	if put.Properties, err = s.newProperties(); err != nil {
+		return err
+	}
 	for _, bound := range s.item.fields {
+		if !bound.isLabel {
+			continue
+		}
 		if err := s.visitValue(bound.columnIndex, func(text []byte) error { return s.addLabels(put, bound, text) }); err != nil {
 			return err
 		}

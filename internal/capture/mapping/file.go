@@ -81,13 +81,14 @@ type edgeMapping struct {
 }
 
 type documentMapping struct {
-	ID        template          `yaml:"id"`
-	Text      string            `yaml:"text"`
-	Vector    string            `yaml:"vector"`
-	Labels    columnSelection   `yaml:"labels"`
-	Rename    map[string]string `yaml:"rename"`
-	Dimension uint32            `yaml:"dimension"`
-	Metric    string            `yaml:"metric"`
+	ID         template          `yaml:"id"`
+	Text       string            `yaml:"text"`
+	Vector     string            `yaml:"vector"`
+	Labels     columnSelection   `yaml:"labels"`
+	Properties columnSelection   `yaml:"properties"`
+	Rename     map[string]string `yaml:"rename"`
+	Dimension  uint32            `yaml:"dimension"`
+	Metric     string            `yaml:"metric"`
 }
 
 // itemKind is the key of Table under which a mapping is listed.
@@ -333,8 +334,13 @@ func (t *Table) FormatDefinition() string {
 	}
 	definitions := append([]string{policy}, t.overlappingNodeShapes...)
 	for _, item := range t.items {
-		definitions = append(definitions, fmt.Sprintf("%s %t %q %q %q %q %q", &item, item.selection.isAll, item.selection.names,
-			item.rename, item.types, item.document.Text, item.document.Vector))
+		definition := fmt.Sprintf("%s %t %q %q %q %q %q", &item, item.selection.isAll, item.selection.names,
+			item.rename, item.types, item.document.Text, item.document.Vector)
+		// A mapping without them keeps the definition that checkpoints have recorded.
+		if properties := item.document.Properties; properties.isAll || len(properties.names) > 0 {
+			definition += fmt.Sprintf(" %t %q", properties.isAll, properties.names)
+		}
+		definitions = append(definitions, definition)
 	}
 	slices.Sort(definitions)
 	return strings.Join(definitions, "\n")

@@ -137,6 +137,7 @@ func (r *Read) estimateRequestWork() int {
 	const hitWorkBytes = 4 << 10
 	const filterValueWorkBytes = 1 << 10
 	workBytes := len(r.encoded) + int(r.documentQuery.K)*hitWorkBytes
+	workBytes += r.predicateSizes.GetValueCount() * filterValueWorkBytes
 	for _, filter := range r.documentQuery.Filters {
 		workBytes += len(filter.Values) * filterValueWorkBytes
 	}

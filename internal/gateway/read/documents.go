@@ -70,7 +70,7 @@ func (r *Read) startSearch() {
 	search := wire.AppendVarint(r.workspace.message[:0], storewire.SearchGeneration, r.Generation)
 	search = wire.AppendBytes(search, storewire.SearchVector, getVectorBytes(query.Vector))
 	search = wire.AppendVarint(search, storewire.SearchK, uint64(query.K))
-	search = r.appendFilters(search)
+	search = r.appendPredicate(r.appendFilters(search))
 	if query.OmitText {
 		// Labels are about as small as ids. Through the cache, every gateway would fetch the text of every write.
 		search = wire.AppendVarint(search, storewire.SearchPrefersLabels, 1)
@@ -110,6 +110,9 @@ func appendLabel[T string | []byte](destination []byte, name string, value T) []
 
 func (r *Read) addSearchResult(result []byte) *apierror.Error {
 	d := &r.documents
+	if r.documentQuery.Predicate != nil && !storewire.HasAppliedPredicate(result) {
+		return errPredicateIgnored
+	}
 	d.invalidCount += storewire.GetInvalidDocumentCount(result)
 	d.results = append(d.results, result...)
 	d.resultEnds = append(d.resultEnds, len(d.results))

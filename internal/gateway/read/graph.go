@@ -34,7 +34,7 @@ func (r *Read) getWalker(p part) *walk.Walker {
 }
 
 func (r *Read) startWalks() *apierror.Error {
-	query := walk.Query{StartID: r.walkQuery.StartNodeId, EdgeTypes: r.walkQuery.EdgeTypes, Collectors: r.collectors}
+	query := walk.Query{StartID: r.walkQuery.StartNodeId, EdgeTypes: r.walkQuery.EdgeTypes, Filters: r.walkFilters, Collectors: r.collectors}
 	if len(r.collectors) > 0 && r.getCollectingPart() == filterPart {
 		r.filterWalker = new(walk.Walker)
 		if err := r.startWalk(filterPart, query); err != nil {
@@ -53,7 +53,7 @@ func (r *Read) startWalk(p part, query walk.Query) *apierror.Error {
 	walker.Start(query, &workspace.vertices)
 	walker.SetRoundBytes(min(workspace.MaxWorkBytes/roundShareDivisor, maxRoundBytes))
 	startID := getBytes(query.StartID)
-	if !r.stores.CanRunWalk(startID) {
+	if !query.Filters.FitsHostWalk() || !r.stores.CanRunWalk(startID) {
 		return r.advanceWalk(p)
 	}
 	workspace.message = walker.AppendHostRequest(workspace.message[:0], r.Generation)
@@ -137,7 +137,7 @@ func (r *Read) finishWalk(p part) *apierror.Error {
 	if r.hasEmptyFilter() {
 		return nil
 	}
-	labelBytes := 0
+	labelBytes := r.countPredicateBytes(r.getWalker(p))
 	for _, filter := range r.documentQuery.Filters {
 		if filter.FromWalk == nil {
 			continue

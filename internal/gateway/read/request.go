@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/sourcelag"
 	"github.com/bilmora/genpin/internal/token"
@@ -33,6 +34,9 @@ type request struct {
 	maxStaleness                       durationpb.Duration
 	cursor                             [][]byte
 	readSet                            sourcelag.ReadSet
+	// walkFilters is nil if the walk has none.
+	walkFilters    *walk.Filters
+	predicateSizes predicate.SizeChecker
 	// collectors has one element for each distinct hop and property of the filters, so a property is parsed once for each step.
 	collectors []walk.Collector
 }
@@ -40,6 +44,13 @@ type request struct {
 // findCollector returns the index in collectors that serves source, or -1.
 func (r *request) findCollector(source *genpinv1.WalkProperty) int {
 	return slices.IndexFunc(r.collectors, func(c walk.Collector) bool { return c.Hop == int(source.Hop) && c.Property == source.Property })
+}
+
+// addCollector adds a collector for source, unless one serves it already.
+func (r *request) addCollector(source *genpinv1.WalkProperty, filterIndex int) {
+	if r.findCollector(source) < 0 {
+		r.collectors = append(r.collectors, walk.Collector{Hop: int(source.Hop), Property: source.Property, FilterIndex: filterIndex})
+	}
 }
 
 func (r *request) resetRequest() {
@@ -65,9 +76,15 @@ func (r *Read) decodeRequest() *apierror.Error {
 			err = r.featureQuery.UnmarshalVTUnsafe(fields.Bytes)
 		case fieldnumber.GetContextRequestWalk:
 			r.hasWalk = true
+			if err := r.checkWalkSize(fields.Bytes); err != nil {
+				return err
+			}
 			err = r.walkQuery.UnmarshalVTUnsafe(fields.Bytes)
 		case fieldnumber.GetContextRequestDocuments:
 			r.hasDocuments = true
+			if err := r.checkDocumentSize(fields.Bytes); err != nil {
+				return err
+			}
 			err = r.decodeDocumentQuery(fields.Bytes)
 		case fieldnumber.GetContextRequestSessionToken:
 			r.sessionToken = unsafe.String(unsafe.SliceData(fields.Bytes), len(fields.Bytes))
@@ -150,7 +167,14 @@ func (r *request) checkWalkQuery() *apierror.Error {
 		return apierror.NewLimitExceeded("walk.page_size", int(query.PageSize), limits.MaxPageSize, "steps")
 	}
 	query.PageSize = cmp.Or(query.PageSize, limits.DefaultPageSize)
-	return cmp.Or(schema.CheckID("walk.start_node_id", query.StartNodeId), checkNames("walk.edge_types", query.EdgeTypes, limits.MaxWalkHops))
+	err := cmp.Or(schema.CheckID("walk.start_node_id", query.StartNodeId), checkNames("walk.edge_types", query.EdgeTypes, limits.MaxWalkHops))
+	if err != nil {
+		return err
+	}
+	if r.walkFilters, err = walk.CompileFilters(query.Filters, len(query.EdgeTypes)); err != nil {
+		return err.WithFieldPrefix("walk.")
+	}
+	return nil
 }
 
 func (r *request) checkDocumentQuery() *apierror.Error {
@@ -166,13 +190,13 @@ func (r *request) checkDocumentQuery() *apierror.Error {
 		return apierror.NewLimitExceeded("documents.filters", len(query.Filters), limits.MaxFilters, "filters")
 	}
 	query.K = cmp.Or(query.K, limits.DefaultK)
-	labelBytes := 0
+	labelBytes := r.countPredicateBytes(nil)
 	for i, filter := range query.Filters {
 		if err := r.checkFilter(filter); err != nil {
 			return err.WithFieldPrefix(fmt.Sprintf("documents.filters[%d].", i))
 		}
-		if source := filter.FromWalk; source != nil && r.findCollector(source) < 0 {
-			r.collectors = append(r.collectors, walk.Collector{Hop: int(source.Hop), Property: source.Property, FilterIndex: i})
+		if filter.FromWalk != nil {
+			r.addCollector(filter.FromWalk, i)
 		}
 		slices.Sort(filter.Values)
 		filter.Values = slices.Compact(filter.Values)
@@ -180,7 +204,10 @@ func (r *request) checkDocumentQuery() *apierror.Error {
 			labelBytes += len(filter.Name) + 1 + len(value)
 		}
 	}
-	return checkLabelBytes(labelBytes)
+	if err := checkLabelBytes(labelBytes); err != nil {
+		return err
+	}
+	return r.checkDocumentPredicate()
 }
 
 // checkLabelBytes bounds the labels of one search, which repeat the filter's name and go to every shard.
@@ -210,17 +237,25 @@ func (r *request) checkFilter(filter *genpinv1.LabelFilter) *apierror.Error {
 		return apierror.NewInvalidField("values", filter.Values, "set only one of values and from_walk")
 	case len(filter.Values) > limits.MaxFilterValues:
 		return apierror.NewLimitExceeded("values", len(filter.Values), limits.MaxFilterValues, "values")
-	case source != nil && !r.hasWalk:
-		return apierror.NewInvalidField("from_walk", source.Property, "the request has no walk")
-	case source != nil && int(source.Hop) > len(r.walkQuery.EdgeTypes):
-		return apierror.NewInvalidField("from_walk.hop", source.Hop, "expected 0 to %d, the number of walk.edge_types", len(r.walkQuery.EdgeTypes))
-	case source != nil && source.Property == "":
-		return apierror.NewInvalidField("from_walk.property", "", "a value is required")
+	case source != nil:
+		return r.checkWalkProperty(source)
 	}
 	for _, value := range filter.Values {
 		if !utf8.ValidString(value) {
 			return apierror.NewInvalidField("values", value, "expected UTF-8")
 		}
+	}
+	return nil
+}
+
+func (r *request) checkWalkProperty(source *genpinv1.WalkProperty) *apierror.Error {
+	switch {
+	case !r.hasWalk:
+		return apierror.NewInvalidField("from_walk", source.Property, "the request has no walk")
+	case int(source.Hop) > len(r.walkQuery.EdgeTypes):
+		return apierror.NewInvalidField("from_walk.hop", source.Hop, "expected 0 to %d, the number of walk.edge_types", len(r.walkQuery.EdgeTypes))
+	case source.Property == "":
+		return apierror.NewInvalidField("from_walk.property", "", "a value is required")
 	}
 	return nil
 }
@@ -280,7 +315,7 @@ func (r *Read) decodeTokens() *apierror.Error {
 			return apierror.NewInvalidField("walk.page_token", pageToken, "it holds generation %d, but lease_token holds %d", page, lease)
 		}
 		var err error
-		if r.cursor, err = walk.DecodeCursor(pagePayload, r.walkQuery.StartNodeId, r.walkQuery.EdgeTypes); err != nil {
+		if r.cursor, err = walk.DecodeCursor(pagePayload, r.walkQuery.StartNodeId, r.walkQuery.EdgeTypes, r.walkFilters); err != nil {
 			return apierror.NewInvalidField("walk.page_token", pageToken, "%v", err)
 		}
 		lease = page

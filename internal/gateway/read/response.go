@@ -159,6 +159,9 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 		destination = appendPreemptibly(destination, entries[i].Body)
 		destination = wire.AppendFixed32(destination, fieldnumber.DocumentScore, math.Float32bits(r.documents.hits[i].score))
 	}
+	if r.hasPredicates() {
+		destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseHasAppliedPredicates, 1)
+	}
 	return wire.AppendVarint(destination, fieldnumber.GetContextResponseInvalidDocumentCount, r.documents.invalidCount)
 }
 

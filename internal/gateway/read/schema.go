@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -106,7 +107,7 @@ func (r *request) checkAgainstSchema(index *schema.Index) *apierror.Error {
 			return err
 		}
 	}
-	return index.CheckVector("documents.vector", r.documentQuery.Vector)
+	return cmp.Or(r.checkPredicateLabels(index), index.CheckVector("documents.vector", r.documentQuery.Vector))
 }
 
 // hasUnknownColumns reports whether the read must name a column that index lacks.

@@ -25,12 +25,24 @@ func (r Rules) checkSupport(store genpinv1.Store, event *genpinv1.Event) *apierr
 	case *genpinv1.Event_MarkInvalid:
 		return r.requireCapability(store, cluster.CapabilityInvalidItems, "mark_invalid", "mark_invalid")
 	case *genpinv1.Event_PutDocument:
-		if len(change.PutDocument.GetVector()) == 0 {
-			const feature = "put_document without a vector"
-			return r.requireCapability(store, cluster.CapabilityDocumentsWithoutVector, "put_document.vector", feature)
-		}
+		return r.checkDocumentSupport(change.PutDocument)
 	}
 	return nil
+}
+
+func (r Rules) checkDocumentSupport(put *genpinv1.PutDocument) *apierror.Error {
+	const store = genpinv1.Store_STORE_DOCUMENT
+	if len(put.GetProperties().GetFields()) > 0 {
+		const field = "put_document.properties"
+		if err := r.requireCapability(store, cluster.CapabilityDocumentProperties, field, field); err != nil {
+			return err
+		}
+	}
+	if len(put.GetVector()) > 0 {
+		return nil
+	}
+	const feature = "put_document without a vector"
+	return r.requireCapability(store, cluster.CapabilityDocumentsWithoutVector, "put_document.vector", feature)
 }
 
 // requireCapability returns an error for field, whose message begins with feature, unless store can hold that.

@@ -26,6 +26,7 @@ func TestNewEventsNeedTheFormatVersionAndTheCapability(t *testing.T) {
 		requirement cluster.Capability
 	}{
 		{`"put_document": {"id": "a", "vector": [1]}`, false, ""},
+		{`"put_document": {"id": "a", "vector": [1], "properties": {"p": 1}}`, true, cluster.CapabilityDocumentProperties},
 		{`"put_document": {"id": "a"}`, true, cluster.CapabilityDocumentsWithoutVector},
 		{`"mark_invalid": {"store": "STORE_DOCUMENT", "item": {"id": "a"}, "cause": "x"}`, true, cluster.CapabilityInvalidItems},
 		{`"mark_invalid": {"store": "STORE_GRAPH", "item": {"id": "a", "node_type": "n"}, "cause": "x"}`, true, ""},

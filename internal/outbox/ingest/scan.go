@@ -80,6 +80,7 @@ func scanEvent(event []byte) (err *apierror.Error) {
 			err = scanStructField(fields.Bytes, fieldnumber.PutEdgeProperties, "put_edge.properties", limits.MaxValueBytes)
 		case fieldnumber.EventPutDocument:
 			labelCount += countFields(fields.Bytes, fieldnumber.PutDocumentLabels)
+			err = scanStructField(fields.Bytes, fieldnumber.PutDocumentProperties, "put_document.properties", limits.MaxValueBytes)
 		}
 	}
 	if err != nil {

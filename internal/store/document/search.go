@@ -9,6 +9,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/vector"
 	"github.com/bilmora/genpin/internal/vector/kernel"
@@ -31,6 +32,8 @@ const (
 	// A query above maxLightK hits or maxLightLabelCount filter labels is heavy: it shares no pass with other calls.
 	maxLightK          = 100
 	maxLightLabelCount = 256
+	// A comparison of a predicate costs about as much as labelsPerComparison labels.
+	labelsPerComparison = 16
 )
 
 // Query asks for the best documents of exactly Stores. The shards field of Request is ignored.
@@ -63,6 +66,8 @@ type pendingSearch struct {
 	stores  []*Store
 	shards  []*vector.Shard
 	filters [][]string
+	// program is nil if the query has no predicate.
+	program *predicate.Program
 
 	found        vector.HitBuffer
 	engineValues []byte
@@ -89,6 +94,7 @@ func (p *pendingSearch) releaseToPool() {
 	p.request = nil
 	p.result = nil
 	p.space = nil
+	p.program = nil
 	clear(p.stores)
 	clear(p.shards)
 	clear(p.filters)
@@ -100,6 +106,9 @@ func isHeavyRequest(request *genpinv1.SearchQuery) bool {
 	for _, set := range request.Filters {
 		labelCount += len(set.GetLabels())
 	}
+	predicate.VisitComparisons(request.Predicate, func(comparison *genpinv1.Predicate) {
+		labelCount += max(len(comparison.Values), labelsPerComparison)
+	})
 	return request.K > maxLightK || labelCount > maxLightLabelCount
 }
 
@@ -146,7 +155,7 @@ func (x *Index) runSearches(searches []*pendingSearch) {
 		request := search.request
 		queries[i] = vector.Query{
 			Generation: request.Generation, Vector: request.Vector, K: int(request.K),
-			Filters: search.filters, Shards: search.shards, Buffer: &search.found,
+			Filters: search.filters, Predicate: search.program, Shards: search.shards, Buffer: &search.found,
 		}
 		if !x.options.KeepsBodiesInEngine {
 			queries[i].Payloads = buildValueRule(request)
@@ -179,9 +188,18 @@ func (p *pendingSearch) begin(query Query, result *Result) {
 	p.stores = p.stores[:0]
 	p.shards = p.shards[:0]
 	p.filters = p.filters[:0]
+	p.program = nil
 	if request.GetK() < 1 || request.GetK() > limits.MaxK {
 		result.Err = fmt.Errorf("%w: k is %d, expected 1 to %d", ErrInvalidQuery, request.GetK(), limits.MaxK)
 		return
+	}
+	if request.Predicate != nil {
+		program, err := predicate.Compile("predicate", request.Predicate, predicate.InSearchQuery)
+		if err != nil {
+			result.Err = err
+			return
+		}
+		p.program = program
 	}
 	for _, store := range query.Stores {
 		// The count is read first, so that the check of the floor validates it.

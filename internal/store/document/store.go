@@ -125,7 +125,10 @@ func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.Re
 	if rows == nil {
 		return 0, errors.New("document: put before the schema defines documents")
 	}
-	row := vector.Row{ID: mutation.Key, Vector: s.parser.vector, Labels: s.parser.labels, Payload: s.parser.body, Created: generation}
+	row := vector.Row{
+		ID: mutation.Key, Vector: s.parser.vector, Labels: s.parser.labels, Properties: s.parser.properties,
+		Payload: s.parser.body, Created: generation,
+	}
 	var innerBody []byte
 	if s.index.options.KeepsBodiesInEngine {
 		innerBody, row.Payload = row.Payload, nil

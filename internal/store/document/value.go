@@ -26,13 +26,16 @@ type valueParser struct {
 	// body is the value without its vector.
 	body   []byte
 	labels [][]byte
-	vector []float32
+	// properties is an encoded google.protobuf.Struct.
+	properties []byte
+	vector     []float32
 }
 
 // parse requires the vector to be packed and last, so that appendVectorField restores the same bytes.
 // It leaves p.vector empty for a mark and for a document without a vector.
 func (p *valueParser) parse(value []byte) error {
 	p.labels = p.labels[:0]
+	p.properties = nil
 	p.vector = p.vector[:0]
 	if storewire.IsMark(value) {
 		return nil
@@ -48,6 +51,9 @@ func (p *valueParser) parse(value []byte) error {
 		rest = rest[fieldBytes:]
 		if number == fieldnumber.StoredDocumentLabels {
 			p.labels = append(p.labels, payload)
+		}
+		if number == fieldnumber.StoredDocumentProperties {
+			p.properties = payload
 		}
 		if number == fieldnumber.StoredDocumentVector {
 			if len(value)-offset != computeVectorFieldSize(len(payload)/float32Bytes) {

@@ -314,9 +314,14 @@ func (a *readAttempt) admitSearch(query *genpinv1.SearchQuery) *genpinv1.Error {
 		if !access.admitQuery(query.Generation) {
 			return a.describeRefusal(int(index), query.Generation)
 		}
+		if query.Predicate != nil && !storekit.HasCapability(access.held.Backend, storekit.DocumentProperties) {
+			failure := apierror.New(apierror.CapabilityMissing, "documents.predicate needs the capability %s, which the adapter lacks",
+				storekit.DocumentProperties)
+			return a.recordError(int(index), failure)
+		}
 		a.backends = append(a.backends, access.held.Backend)
 	}
-	if err := schema.CheckFilters(a.shards[indexes[0]].view.Control.GetSchema(), query); err != nil {
+	if err := checkRestrictions(a.shards[indexes[0]].view.Control.GetSchema(), query); err != nil {
 		return a.recordError(int(indexes[0]), err)
 	}
 	a.searches = append(a.searches, Search{Query: query, Backends: a.backends[start:]})
@@ -359,6 +364,7 @@ func (a *readAttempt) appendSearchOutcome(buffer []byte, search *Search, shardIn
 		return appendSearchResult(buffer, &genpinv1.SearchResult{Error: a.describeFailure(shardIndex, search.Result.Err)})
 	}
 	result := &genpinv1.SearchResult{Hits: search.Result.Hits, InvalidDocumentCount: search.Result.InvalidDocumentCount}
+	result.HasAppliedPredicate = search.Query.Predicate != nil
 	size := result.SizeVT()
 	if size == 0 || len(buffer)+size <= limits.MaxResponseBytes {
 		return appendSizedSearchResult(buffer, result, size)

@@ -6,12 +6,17 @@ import (
 	"strings"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/predicate/predicatetest"
 )
 
 // Dimension is the dimension of the document vectors.
 const Dimension = 8
+
+// testedLabel is the label that predicates test.
+const testedLabel = "tier"
 
 // Generation is the content of one generation.
 type Generation struct {
@@ -116,11 +121,25 @@ func (c *Cluster) NewPut(key, subkey, text string) *genpinv1.Mutation {
 		if c.omitsVectors && c.random.IntN(3) == 0 {
 			document.Vector = nil
 		}
+		if c.usesProperties {
+			document.Labels = append(document.Labels, fmt.Sprint(testedLabel, "=", c.random.IntN(4)))
+			document.Properties = predicatetest.DrawProperties(c.random)
+		}
 		var err error
-		mutation.Value, err = document.MarshalVT()
+		mutation.Value, err = encodeDocument(document)
 		require.NoError(c.t, err)
 	}
 	return mutation
+}
+
+// encodeDocument returns equal bytes for equal documents, with the fields in the order that store.proto requires.
+func encodeDocument(document *genpinv1.StoredDocument) ([]byte, error) {
+	options := proto.MarshalOptions{Deterministic: true}
+	encoded, err := options.Marshal(&genpinv1.StoredDocument{Labels: document.Labels, Properties: document.Properties})
+	if err != nil {
+		return nil, err
+	}
+	return options.MarshalAppend(encoded, &genpinv1.StoredDocument{Text: document.Text, Vector: document.Vector})
 }
 
 func newVector(random *rand.Rand) []float32 {

@@ -13,6 +13,9 @@ func (c *Cluster) EnableMarks() { c.writesMarks = true }
 // EnableDocumentsWithoutVector makes a third of the later documents lack a vector.
 func (c *Cluster) EnableDocumentsWithoutVector() { c.omitsVectors = true }
 
+// EnableDocumentProperties gives the later documents properties, and adds searches with predicates to the requests.
+func (c *Cluster) EnableDocumentProperties() { c.usesProperties = true }
+
 // NewMark returns a put of the mark of an invalid item.
 func (c *Cluster) NewMark(key, subkey string) *genpinv1.Mutation {
 	encoded, err := (&genpinv1.MarkInvalid{Store: c.Store, Item: &genpinv1.Item{Id: key}, Cause: "NaN"}).MarshalVT()

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/predicate/predicatetest"
 	"github.com/bilmora/genpin/internal/storewire"
 )
 
@@ -92,7 +93,8 @@ func (m model) answerSearch(query *genpinv1.SearchQuery, getKeyShard func([]byte
 		isExcluded := slices.ContainsFunc(query.Filters, func(filter *genpinv1.LabelSet) bool {
 			return !slices.ContainsFunc(document.Labels, func(label string) bool { return slices.Contains(filter.Labels, label) })
 		})
-		if len(document.Vector) == 0 || isExcluded {
+		item := predicatetest.Item{Labels: document.Labels, Properties: document.Properties}
+		if len(document.Vector) == 0 || isExcluded || !predicatetest.Match(query.Predicate, item) {
 			continue
 		}
 		hit := &genpinv1.SearchHit{Id: []byte(key), WrittenGeneration: row.WrittenGeneration}
@@ -108,6 +110,7 @@ func (m model) answerSearch(query *genpinv1.SearchQuery, getKeyShard func([]byte
 		return cmp.Or(cmp.Compare(b.Score, a.Score), bytes.Compare(a.Id, b.Id))
 	})
 	result := &genpinv1.SearchResult{Hits: hits[:min(len(hits), int(query.K))], InvalidDocumentCount: invalidCount}
+	result.HasAppliedPredicate = query.Predicate != nil
 	return result, removeVectors(result)
 }
 
@@ -115,14 +118,15 @@ func (m model) answerSearch(query *genpinv1.SearchQuery, getKeyShard func([]byte
 func removeVectors(result *genpinv1.SearchResult) (err error) {
 	for _, hit := range result.Hits {
 		document := &genpinv1.StoredDocument{}
-		if err := document.UnmarshalVT(hit.Value); err != nil {
+		// This is what a gateway takes from the value.
+		_, beforeVector := storewire.SplitDocument(hit.Value)
+		if err := document.UnmarshalVT(beforeVector); err != nil {
 			return err
 		}
-		document.Vector = nil
 		if hit.Score == 0 {
 			hit.Score = 0 // Negative zero has another encoding.
 		}
-		if hit.Value, err = document.MarshalVT(); err != nil {
+		if hit.Value, err = encodeDocument(document); err != nil {
 			return err
 		}
 	}

@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/predicate/predicatetest"
 )
 
 // Reader reads from one replica as a gateway does. It is safe for concurrent use.
@@ -71,6 +72,12 @@ func (c *Cluster) BuildRequest(generations ...uint64) *genpinv1.StoreReadRequest
 				&genpinv1.SearchQuery{Generation: generation, Vector: newVector(random), K: 5, Filters: []*genpinv1.LabelSet{
 					{Labels: []string{"label0", "label1"}}, {Labels: []string{"label1", "label2"}},
 				}})
+			for index := 0; c.usesProperties && index < 4; index++ {
+				request.Searches = append(request.Searches, &genpinv1.SearchQuery{
+					Generation: generation, Vector: newVector(random), K: 20, IncludeValues: true,
+					Predicate: predicatetest.Generator{Random: random, Label: testedLabel}.DrawPredicate(),
+				})
+			}
 		}
 	}
 	if shardCount := c.Config.GetStore(c.Kind).ShardCount; shardCount > 1 {

@@ -25,7 +25,8 @@ from genpin._events import (
     put_node,
     retract_document,
 )
-from genpin._queries import Documents, Features, FromWalk, Walk
+from genpin._predicates import FromWalk, Label, Predicate, Property
+from genpin._queries import Documents, Features, Hop, Walk
 from genpin._results import Context, Document, Node, PublicationBlocker, Receipt, Step, WalkPage
 from genpin._sources import WriteSet
 from genpin._synchronous import Client, Producer, Session, Snapshot
@@ -43,12 +44,16 @@ __all__ = [
     "Features",
     "FromWalk",
     "GenpinError",
+    "Hop",
     "InvalidArgumentError",
     "InvalidItemError",
+    "Label",
     "LeaseExpiredError",
     "Node",
     "OverloadedError",
+    "Predicate",
     "Producer",
+    "Property",
     "PublicationBlocker",
     "Receipt",
     "Session",

@@ -54,7 +54,11 @@ def delete_edge(source_id: ID, edge_type: str, target_id: ID) -> Event:
 
 
 def put_document(
-    document_id: ID, text: str, vector: Iterable[float] | None, labels: Mapping[str, Any] | None = None
+    document_id: ID,
+    text: str,
+    vector: Iterable[float] | None,
+    labels: Mapping[str, Any] | None = None,
+    properties: Mapping[str, Any] | None = None,
 ) -> Event:
     """Create or replace a document. A label has one value or several. No search finds one whose vector is None."""
     document = append_pb2.PutDocument(id=format_id("document_id", document_id), text=text)
@@ -68,6 +72,8 @@ def put_document(
         if "=" in name:
             raise new_value_error("labels", name, 'a label name must not contain "="')
         document.labels.extend(f"{get_text(name)}={value}" for value in list_label_values(f"labels.{name}", values))
+    if properties:
+        fill_properties(document.properties, "properties", properties)
     return Event(put_document=document)
 
 

@@ -150,6 +150,9 @@ class Cluster:
         """Read, and fetch the schema if the response has an unknown one, or an unknown group or column."""
         deadline = deadline or self.get_deadline()
         response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
+        if not response.has_applied_predicates and (request.walk.filters or request.documents.HasField("predicate")):
+            message = "UPGRADE_INCOMPLETE: the gateway has ignored the request's predicates; upgrade every gateway"
+            raise GenpinError(message, "FAILED_PRECONDITION", "UPGRADE_INCOMPLETE")
         groups = response.features
         history_id, schema_generation = (groups[0].history_id, groups[0].schema_generation) if groups else (0, 0)
         try:

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any
 
+from genpin._predicates import FromWalk, Predicate, get_message
 from genpin._values import ID, convert_seconds, fill_vector, format_id, list_label_values, list_strings
 from genpin.v1 import read_pb2
 
@@ -18,31 +19,36 @@ class Features:
 
 
 @dataclass(frozen=True)
+class Hop:
+    """A hop along edge_type that keeps only the steps whose edge and target node match."""
+
+    edge_type: str
+    edge: Predicate | None = None
+    node: Predicate | None = None
+
+
+@dataclass(frozen=True)
 class Walk:
-    """A walk from one node along one edge type per hop. A page_size of 0 means 1,000 steps."""
+    """A walk from one node along one edge type or Hop per hop. A page_size of 0 means 1,000 steps."""
 
     start_node_id: ID
-    edge_types: Sequence[str] = ()
+    edge_types: Sequence[str | Hop] = ()
     page_size: int = 0
     page_token: str = ""
 
 
 @dataclass(frozen=True)
-class FromWalk:
-    """Filter values taken from a property of the walk's nodes at one hop; hop 0 is the start node."""
-
-    hop: int
-    property: str
-
-
-@dataclass(frozen=True)
 class Documents:
-    """The exact top k documents. Each filter maps a label name to a value, several values or a FromWalk."""
+    """The exact top k documents that match where and every filter.
+
+    A filter maps a label name to a value, several values or a FromWalk.
+    """
 
     vector: Collection[float]
     k: int = 20
     filters: Mapping[str, Any] = field(default_factory=dict)
     omit_text: bool = False
+    where: Predicate | None = None
 
 
 def build_request(
@@ -59,7 +65,7 @@ def build_request(
     if walk is not None:
         walk_query = request.walk
         walk_query.start_node_id = format_id("walk.start_node_id", walk.start_node_id)
-        walk_query.edge_types.extend(list_strings(walk.edge_types))
+        _fill_hops(walk_query, [walk.edge_types] if isinstance(walk.edge_types, str | Hop) else walk.edge_types)
         walk_query.page_size = walk.page_size
         walk_query.page_token = walk.page_token
     if documents is not None:
@@ -69,10 +75,24 @@ def build_request(
     return request
 
 
+def _fill_hops(query: read_pb2.WalkQuery, hops: Sequence[str | Hop]) -> None:
+    for number, hop in enumerate(hops, 1):
+        if not isinstance(hop, Hop):
+            query.edge_types.append(hop)
+            continue
+        query.edge_types.append(hop.edge_type)
+        edge = None if hop.edge is None else get_message("Hop.edge", hop.edge)
+        node = None if hop.node is None else get_message("Hop.node", hop.node)
+        if edge is not None or node is not None:
+            query.filters.add(hop=number, edge=edge, node=node)
+
+
 def _fill_document_query(query: read_pb2.DocumentQuery, documents: Documents) -> None:
     query.k = documents.k
     query.omit_text = documents.omit_text
     fill_vector(query.vector, "documents.vector", documents.vector)
+    if documents.where is not None:
+        query.predicate.CopyFrom(get_message("documents.where", documents.where))
     for name, values in documents.filters.items():
         if isinstance(values, FromWalk):
             query.filters.add(name=name, from_walk=read_pb2.WalkProperty(hop=values.hop, property=values.property))

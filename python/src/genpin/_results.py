@@ -1,7 +1,7 @@
 """What reads and appends return."""
 
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from google.protobuf.duration_pb2 import Duration
@@ -48,6 +48,7 @@ class Document:
     score: float
     text: str
     labels: dict[str, list[str]]
+    properties: dict[str, Any] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -133,4 +134,5 @@ def _decode_document(document: read_pb2.Document) -> Document:
             labels[name].append(value)
         else:
             labels[name] = [value]
-    return Document(document.id, document.score, document.text, labels)
+    properties = decode_struct(document.properties) if document.HasField("properties") else {}
+    return Document(document.id, document.score, document.text, labels, properties)

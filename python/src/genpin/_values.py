@@ -69,7 +69,7 @@ def get_text(value: str) -> str:
     return str.__str__(value)
 
 
-def _convert_scalar(field: str, value: Any) -> _Scalar:
+def convert_scalar(field: str, value: Any) -> _Scalar:
     """Return value as one of the basic types. Numbers are finite."""
     if _is_numpy(value) and value.ndim == 0:
         value = _convert_numpy_scalar(field, value)
@@ -111,7 +111,7 @@ def format_id(field: str, value: object) -> str:
     """Return the id that capture gives value."""
     if isinstance(value, str):
         return value
-    scalar = _convert_scalar(field, value)
+    scalar = convert_scalar(field, value)
     # A float may already have rounded the id.
     if scalar is None or isinstance(scalar, bool | float):
         raise new_value_error(field, value, "expected a string, integer, Decimal or UUID")
@@ -125,11 +125,18 @@ def _is_collection(value: Any) -> bool:
     return isinstance(value, Iterable) and not isinstance(value, str | bytes | bytearray | Mapping | Flag)
 
 
+def list_operands(value: Any) -> list[Any]:
+    """Return the elements of a collection, or else value alone. Those of a set are sorted, for a repeatable request."""
+    if isinstance(value, set | frozenset):
+        return sorted(value, key=repr)
+    return list(value) if _is_collection(value) else [value]
+
+
 def list_label_values(field: str, value: Any) -> list[str]:
     """Return the texts that a filter from a walk would take from value as a property."""
     if _is_collection(value):
         return [text for element in value for text in list_label_values(field, element)]
-    scalar = _convert_scalar(field, value)
+    scalar = convert_scalar(field, value)
     if scalar is None or isinstance(scalar, str):
         return [] if scalar is None else [scalar]
     if isinstance(scalar, bool):
@@ -171,7 +178,7 @@ def fill_features(target: struct_pb2.Struct, values: Mapping[str, Any]) -> None:
             fields[name].number_value = value
             continue
         field = f"values.{name}"
-        scalar = _convert_scalar(field, value)
+        scalar = convert_scalar(field, value)
         # A column rounds a number to its type, but refuses a decimal string that it cannot hold.
         max_integer = _MAX_EXACT_INTEGER if isinstance(value, int) else _MAX_FLOAT32_INTEGER
         if isinstance(scalar, Decimal) or (isinstance(scalar, int) and abs(scalar) > max_integer):
@@ -202,7 +209,7 @@ def _set_property(target: struct_pb2.Value, field: str, value: Any, depth: int) 
         for element in value:
             _set_property(target.list_value.values.add(), field, element, depth + 1)
         return
-    scalar = _convert_scalar(field, value)
+    scalar = convert_scalar(field, value)
     is_large_integer = isinstance(scalar, int) and abs(scalar) > _MAX_EXACT_INTEGER
     if isinstance(scalar, int | Decimal) and (is_large_integer or isinstance(scalar, Decimal)):
         number = _find_exact_float(scalar)

@@ -111,6 +111,14 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"silent truncation": {replaceText("session read", `edge_types: "owns"`, `edge_types: "owns" page_size: 1`), replaceText("session read", routerStep, "")},
 		"repeated step":     {replaceText("second page", routerStep, phoneStep)},
 	},
+	checker.Predicates: {
+		"node filter ignored":   {replaceText("hop filter", walkStart, walkStart+phoneStep)},
+		"bound not included":    {replaceText("hop filter", "OPERATOR_LESS_THAN", "OPERATOR_AT_MOST")},
+		"numbers read as texts": {replaceText("hop filter", `values: "7"`, `values: "10"`)},
+		"edge filter ignored":   {replaceText("old read", `"owns"`, `"owns" filters {hop: 1 edge {property: "p" operator: OPERATOR_EXISTS}}`)},
+		"negation ignored":      {replaceText("document predicate", documentB, documentA+documentC)},
+		"match missing":         {replaceText("document predicate", documentB, "")},
+	},
 	checker.WalkFilters: {"filter ignored": {replaceText("filtered search", documentA, documentA+documentB)}},
 	checker.Staleness:   {"understated": {replaceText("bounded read", "seconds: 5", "seconds: 4")}},
 	checker.Streams: {

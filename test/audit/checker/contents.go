@@ -124,6 +124,9 @@ func (c *checker) buildWalkPart(walk []visit, r *read, actual *genpinv1.Walk) pa
 	if r.request.Walk.GetPageToken() != "" {
 		p.promises = []Promise{Pages}
 	}
+	if len(r.request.Walk.GetFilters()) > 0 {
+		p.promises = append(p.promises, Predicates)
+	}
 	if len(walk) > 0 {
 		remaining := walk[min(1+r.firstStepIndex, len(walk)):]
 		page := remaining[:min(len(remaining), int(cmp.Or(r.request.Walk.PageSize, defaultPageSize)))]
@@ -154,6 +157,9 @@ func (c *checker) buildDocumentPart(state *model, walk []visit, r *read, respons
 	p.promises = []Promise{ExactSearch}
 	if slices.ContainsFunc(query.Filters, func(filter *genpinv1.LabelFilter) bool { return filter.FromWalk != nil }) {
 		p.promises = append(p.promises, WalkFilters)
+	}
+	if query.Predicate != nil {
+		p.promises = append(p.promises, Predicates)
 	}
 	var isTied bool
 	if p.expected, isTied = state.searchDocuments(query, walk); isTied {

@@ -91,6 +91,10 @@ func buildValidSteps() []step {
 		buildRead("old read", 2, fullQuery, 2, oldContents),
 		buildRead("filtered search", 2, `walk {start_node_id: "ann" edge_types: "owns"}
 			documents {vector: [1, 0] filters {name: "model" from_walk {hop: 1 property: "model"}}}`, 2, `walk {`+walkStart+phoneStep+`}`+documentA+documentC),
+		buildRead("hop filter", 2, `walk {start_node_id: "ann" edge_types: "owns"
+			filters {hop: 1 node {property: "model" operator: OPERATOR_LESS_THAN type: VALUE_TYPE_NUMBER values: "7"}}}`, 2, `walk {`+walkStart+`}`),
+		buildRead("document predicate", 2, `walk {start_node_id: "ann" edge_types: "owns"} documents {vector: [1, 0]
+			predicate {none_of {label: "model" operator: OPERATOR_EQUAL from_walk {hop: 1 property: "model"}}}}`, 2, `walk {`+walkStart+phoneStep+`}`+documentB),
 		{"begin", 2, history.BeginBackfill, `store: STORE_GRAPH`, backfillState + `next_sequence: 1`, nil},
 		{"second append", 3, history.Append, secondRequest, `partition: 1 offset: 11 generation: 3 session_token: "session-3"`, nil},
 		{"retry", 4, history.Append, secondRequest, `partition: 1 offset: 11 generation: 3 session_token: "session-3" duplicate: true`, nil},

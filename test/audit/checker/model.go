@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/predicate/predicatetest"
 )
 
 const defaultK = 20
@@ -154,7 +155,8 @@ func (m *model) readWalk(query *genpinv1.WalkQuery) []visit {
 	var visitNode func(id string, hop int, edge version)
 	visitNode = func(id string, hop int, edge version) {
 		node, exists := m.tables[nodeTable][id]
-		if !exists {
+		edgeProperties := edge.event.GetPutEdge().GetProperties()
+		if !exists || !predicatetest.MatchStep(query.Filters, hop, edgeProperties, node.event.GetPutNode().Properties) {
 			return
 		}
 		visits = append(visits, visit{uint32(hop), edge, node})
@@ -239,6 +241,14 @@ func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (it
 	if slices.ContainsFunc(filters, func(labels []string) bool { return len(labels) == 0 }) {
 		return nil, false
 	}
+	walkNodes := map[uint32][]*structpb.Struct{}
+	for _, v := range walk {
+		walkNodes[v.hop] = append(walkNodes[v.hop], v.node.event.GetPutNode().Properties)
+	}
+	isMatch := func(document hit) bool {
+		item := predicatetest.Item{Labels: document.Labels, Properties: document.Properties, WalkNodes: walkNodes}
+		return matchesFilters(document.Labels, filters) && predicatetest.Match(query.Predicate, item)
+	}
 	compareHits := func(a, b hit) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.Id, b.Id)) }
 	k, squaredNorm := int(cmp.Or(query.K, defaultK)), computeInnerProduct(query.Vector, query.Vector)
 	// Most components of a wide query are 0.
@@ -260,13 +270,14 @@ func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (it
 		if m.metric == genpinv1.Metric_METRIC_COSINE {
 			score /= math.Sqrt(squaredNorm * candidate.squaredNorm)
 		}
-		if candidate.score = float32(score); (len(hits) <= k || candidate.score >= hits[k].score) && matchesFilters(candidate.Labels, filters) {
+		if candidate.score = float32(score); (len(hits) <= k || candidate.score >= hits[k].score) && isMatch(candidate) {
 			index, _ := slices.BinarySearchFunc(hits, candidate, compareHits)
 			hits = slices.Insert(hits, index, candidate)[:min(len(hits)+1, k+1)]
 		}
 	}
 	for _, h := range hits[:min(k, len(hits))] {
 		document := &genpinv1.Document{Id: h.Id, WrittenGeneration: h.writer.generation, Score: h.score, Labels: h.Labels}
+		document.Properties = h.Properties
 		if !query.OmitText {
 			document.Text = h.Text
 		}

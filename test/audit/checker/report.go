@@ -25,6 +25,7 @@ const (
 	Isolation   Promise = "P10"
 	Pages       Promise = "pages"
 	WalkFilters Promise = "walk filters"
+	Predicates  Promise = "predicates"
 	Staleness   Promise = "staleness"
 	Streams     Promise = "streams"
 	Staging     Promise = "staged transactions"
@@ -53,6 +54,7 @@ var Promises = []struct {
 	{Isolation, "reads beside misbehaving clients and one impaired node"},
 	{Pages, "later pages"},
 	{WalkFilters, "searches"},
+	{Predicates, "walks and searches"},
 	{Staleness, "reads"},
 	{Streams, "stream states"},
 	{Staging, "staged transactions, abandoned ones included"},

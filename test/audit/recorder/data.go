@@ -225,7 +225,8 @@ func (c *client) drawEvent(store genpinv1.Store, space keySpace, index int, m ma
 		}
 		return buildPutFeatures(id, group, values), id + group
 	case genpinv1.Store_STORE_GRAPH:
-		return c.drawGraphEvent(space, index, isDelete, m)
+		event, key = c.drawGraphEvent(space, index, isDelete, m)
+		return c.addTestedProperties(event), key
 	default:
 		index = c.drawIndex(space.documentCount)
 		id, bucket := fmt.Sprint(space.prefix, "document-", index), fmt.Sprint(space.prefix, index/bucketSize)
@@ -233,7 +234,7 @@ func (c *client) drawEvent(store genpinv1.Store, space keySpace, index int, m ma
 		if isDelete {
 			return &genpinv1.Event{Change: &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: id}}}, id
 		}
-		return c.buildPutDocument(id, bucket, m), id
+		return c.addTestedProperties(c.buildPutDocument(id, bucket, m)), id
 	}
 }
 

@@ -7,6 +7,7 @@ AppendRequests, or is empty for GetContextRequests.
 import dataclasses
 import functools
 import json
+import operator
 import sys
 from typing import Any
 
@@ -24,17 +25,59 @@ def convert_filter(label_filter: dict[str, Any]) -> genpin.FromWalk | list[str]:
     return label_filter["values"]
 
 
+def convert_predicate(message: dict[str, Any] | None) -> genpin.Predicate | None:
+    """Return a Predicate, built with the operators of the client."""
+    return None if message is None else build_predicate(message)
+
+
+def build_predicate(message: dict[str, Any]) -> genpin.Predicate:
+    """Return the Predicate of a message."""
+    if "all_of" in message:
+        return functools.reduce(operator.and_, map(build_predicate, message["all_of"]))
+    if "any_of" in message:
+        return functools.reduce(operator.or_, map(build_predicate, message["any_of"]))
+    if "none_of" in message:
+        return ~build_predicate({"any_of": message["none_of"]})
+    if "label" in message:
+        return genpin.Label(message["label"]).is_in(message["values"])
+    if message["operator"] == "OPERATOR_EXISTS":
+        return genpin.Property(message["property"]).exists()
+    subject = genpin.Property(message["property"], message["type"].removeprefix("VALUE_TYPE_").lower())
+    operand = convert_filter({"values": []} | message)
+    comparisons = {
+        "LESS_THAN": operator.lt,
+        "AT_MOST": operator.le,
+        "GREATER_THAN": operator.gt,
+        "AT_LEAST": operator.ge,
+    }
+    result: genpin.Predicate = comparisons.get(message["operator"].removeprefix("OPERATOR_"), operator.eq)(
+        subject, operand
+    )
+    return result
+
+
+def convert_walk(query: dict[str, Any]) -> genpin.Walk:
+    """Return the Walk of a WalkQuery."""
+    hops = query.pop("edge_types", [])
+    for hop_filter in query.pop("filters", []):
+        index = hop_filter["hop"] - 1
+        edge = convert_predicate(hop_filter.get("edge"))
+        hops[index] = genpin.Hop(hops[index], edge, convert_predicate(hop_filter.get("node")))
+    return genpin.Walk(edge_types=hops, **query)
+
+
 def convert_request(request: dict[str, Any]) -> dict[str, Any]:
     """Return the keyword arguments of get_context."""
     arguments: dict[str, Any] = {}
     if "features" in request:
         arguments["features"] = genpin.Features(**request["features"])
     if "walk" in request:
-        arguments["walk"] = genpin.Walk(**request["walk"])
+        arguments["walk"] = convert_walk(request["walk"])
     if "documents" in request:
         query = request["documents"]
         filters = {label_filter["name"]: convert_filter(label_filter) for label_filter in query.pop("filters", [])}
-        arguments["documents"] = genpin.Documents(filters=filters, **query)
+        where = convert_predicate(query.pop("predicate", None))
+        arguments["documents"] = genpin.Documents(filters=filters, where=where, **query)
     if "max_staleness" in request:
         arguments["max_staleness"] = float(request["max_staleness"].removesuffix("s"))
     return arguments
@@ -49,6 +92,7 @@ def convert_context(context: genpin.Context) -> dict[str, Any]:
     response["features"] = [{"name": name, "values": values} for name, values in context.features.items()]
     for document in response["documents"]:
         document["labels"] = [f"{name}={value}" for name, values in document["labels"].items() for value in values]
+        document["properties"] = document["properties"] or None
     return response
 
 

@@ -188,6 +188,7 @@ func (c *client) drawQueries(space keySpace) *genpinv1.GetContextRequest {
 			request.Documents.Filters = append(request.Documents.Filters, &genpinv1.LabelFilter{Name: "model", FromWalk: property})
 		}
 	}
+	c.addPredicates(request)
 	return request
 }
 

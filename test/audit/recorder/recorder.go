@@ -91,6 +91,8 @@ type Recorder struct {
 type client struct {
 	*Recorder
 	random *rand.Rand
+	// predicateRandom draws predicates and the properties that they test, so that those do not shift the other choices.
+	predicateRandom *rand.Rand
 }
 
 // New connects to a cluster. The caller must call Close.
@@ -133,7 +135,8 @@ func (r *Recorder) Close() {
 }
 
 func (r *Recorder) newClient() *client {
-	return &client{r, rand.New(rand.NewPCG(r.Header.Seed, r.clientCount.Add(1)))}
+	number := r.clientCount.Add(1)
+	return &client{r, rand.New(rand.NewPCG(r.Header.Seed, number)), rand.New(rand.NewPCG(^r.Header.Seed, number))}
 }
 
 // CreateSchema must succeed before Run.

@@ -166,16 +166,18 @@ class DeleteEdge(_message.Message):
     def __init__(self, source_id: _Optional[str] = ..., type: _Optional[str] = ..., target_id: _Optional[str] = ...) -> None: ...
 
 class PutDocument(_message.Message):
-    __slots__ = ("id", "text", "labels", "vector")
+    __slots__ = ("id", "text", "labels", "vector", "properties")
     ID_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
     VECTOR_FIELD_NUMBER: _ClassVar[int]
+    PROPERTIES_FIELD_NUMBER: _ClassVar[int]
     id: str
     text: str
     labels: _containers.RepeatedScalarFieldContainer[str]
     vector: _containers.RepeatedScalarFieldContainer[float]
-    def __init__(self, id: _Optional[str] = ..., text: _Optional[str] = ..., labels: _Optional[_Iterable[str]] = ..., vector: _Optional[_Iterable[float]] = ...) -> None: ...
+    properties: _struct_pb2.Struct
+    def __init__(self, id: _Optional[str] = ..., text: _Optional[str] = ..., labels: _Optional[_Iterable[str]] = ..., vector: _Optional[_Iterable[float]] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class RetractDocument(_message.Message):
     __slots__ = ("id",)

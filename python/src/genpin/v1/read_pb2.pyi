@@ -4,12 +4,41 @@ from genpin.v1 import common_pb2 as _common_pb2
 from google.protobuf import duration_pb2 as _duration_pb2
 from google.protobuf import struct_pb2 as _struct_pb2
 from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
 from collections.abc import Iterable as _Iterable, Mapping as _Mapping
 from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
+
+class Operator(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    OPERATOR_UNSPECIFIED: _ClassVar[Operator]
+    OPERATOR_EQUAL: _ClassVar[Operator]
+    OPERATOR_LESS_THAN: _ClassVar[Operator]
+    OPERATOR_AT_MOST: _ClassVar[Operator]
+    OPERATOR_GREATER_THAN: _ClassVar[Operator]
+    OPERATOR_AT_LEAST: _ClassVar[Operator]
+    OPERATOR_EXISTS: _ClassVar[Operator]
+
+class ValueType(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    VALUE_TYPE_UNSPECIFIED: _ClassVar[ValueType]
+    VALUE_TYPE_TEXT: _ClassVar[ValueType]
+    VALUE_TYPE_NUMBER: _ClassVar[ValueType]
+    VALUE_TYPE_TIME: _ClassVar[ValueType]
+OPERATOR_UNSPECIFIED: Operator
+OPERATOR_EQUAL: Operator
+OPERATOR_LESS_THAN: Operator
+OPERATOR_AT_MOST: Operator
+OPERATOR_GREATER_THAN: Operator
+OPERATOR_AT_LEAST: Operator
+OPERATOR_EXISTS: Operator
+VALUE_TYPE_UNSPECIFIED: ValueType
+VALUE_TYPE_TEXT: ValueType
+VALUE_TYPE_NUMBER: ValueType
+VALUE_TYPE_TIME: ValueType
 
 class GetContextRequest(_message.Message):
     __slots__ = ("features", "walk", "documents", "session_token", "lease_token", "max_staleness")
@@ -38,28 +67,64 @@ class FeatureQuery(_message.Message):
     def __init__(self, entity_id: _Optional[str] = ..., groups: _Optional[_Iterable[str]] = ..., packed: bool = ...) -> None: ...
 
 class WalkQuery(_message.Message):
-    __slots__ = ("start_node_id", "edge_types", "page_size", "page_token")
+    __slots__ = ("start_node_id", "edge_types", "page_size", "page_token", "filters")
     START_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
     PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    FILTERS_FIELD_NUMBER: _ClassVar[int]
     start_node_id: str
     edge_types: _containers.RepeatedScalarFieldContainer[str]
     page_size: int
     page_token: str
-    def __init__(self, start_node_id: _Optional[str] = ..., edge_types: _Optional[_Iterable[str]] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ...) -> None: ...
+    filters: _containers.RepeatedCompositeFieldContainer[HopFilter]
+    def __init__(self, start_node_id: _Optional[str] = ..., edge_types: _Optional[_Iterable[str]] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., filters: _Optional[_Iterable[_Union[HopFilter, _Mapping]]] = ...) -> None: ...
+
+class HopFilter(_message.Message):
+    __slots__ = ("hop", "edge", "node")
+    HOP_FIELD_NUMBER: _ClassVar[int]
+    EDGE_FIELD_NUMBER: _ClassVar[int]
+    NODE_FIELD_NUMBER: _ClassVar[int]
+    hop: int
+    edge: Predicate
+    node: Predicate
+    def __init__(self, hop: _Optional[int] = ..., edge: _Optional[_Union[Predicate, _Mapping]] = ..., node: _Optional[_Union[Predicate, _Mapping]] = ...) -> None: ...
+
+class Predicate(_message.Message):
+    __slots__ = ("all_of", "any_of", "none_of", "property", "label", "operator", "type", "values", "from_walk")
+    ALL_OF_FIELD_NUMBER: _ClassVar[int]
+    ANY_OF_FIELD_NUMBER: _ClassVar[int]
+    NONE_OF_FIELD_NUMBER: _ClassVar[int]
+    PROPERTY_FIELD_NUMBER: _ClassVar[int]
+    LABEL_FIELD_NUMBER: _ClassVar[int]
+    OPERATOR_FIELD_NUMBER: _ClassVar[int]
+    TYPE_FIELD_NUMBER: _ClassVar[int]
+    VALUES_FIELD_NUMBER: _ClassVar[int]
+    FROM_WALK_FIELD_NUMBER: _ClassVar[int]
+    all_of: _containers.RepeatedCompositeFieldContainer[Predicate]
+    any_of: _containers.RepeatedCompositeFieldContainer[Predicate]
+    none_of: _containers.RepeatedCompositeFieldContainer[Predicate]
+    property: str
+    label: str
+    operator: Operator
+    type: ValueType
+    values: _containers.RepeatedScalarFieldContainer[str]
+    from_walk: WalkProperty
+    def __init__(self, all_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., any_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., none_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., property: _Optional[str] = ..., label: _Optional[str] = ..., operator: _Optional[_Union[Operator, str]] = ..., type: _Optional[_Union[ValueType, str]] = ..., values: _Optional[_Iterable[str]] = ..., from_walk: _Optional[_Union[WalkProperty, _Mapping]] = ...) -> None: ...
 
 class DocumentQuery(_message.Message):
-    __slots__ = ("vector", "k", "filters", "omit_text")
+    __slots__ = ("vector", "k", "filters", "omit_text", "predicate")
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     K_FIELD_NUMBER: _ClassVar[int]
     FILTERS_FIELD_NUMBER: _ClassVar[int]
     OMIT_TEXT_FIELD_NUMBER: _ClassVar[int]
+    PREDICATE_FIELD_NUMBER: _ClassVar[int]
     vector: _containers.RepeatedScalarFieldContainer[float]
     k: int
     filters: _containers.RepeatedCompositeFieldContainer[LabelFilter]
     omit_text: bool
-    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: bool = ...) -> None: ...
+    predicate: Predicate
+    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: bool = ..., predicate: _Optional[_Union[Predicate, _Mapping]] = ...) -> None: ...
 
 class LabelFilter(_message.Message):
     __slots__ = ("name", "values", "from_walk")
@@ -80,7 +145,7 @@ class WalkProperty(_message.Message):
     def __init__(self, hop: _Optional[int] = ..., property: _Optional[str] = ...) -> None: ...
 
 class GetContextResponse(_message.Message):
-    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents", "invalid_document_count")
+    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents", "invalid_document_count", "has_applied_predicates")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_FIELD_NUMBER: _ClassVar[int]
     SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -91,6 +156,7 @@ class GetContextResponse(_message.Message):
     WALK_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
     INVALID_DOCUMENT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    HAS_APPLIED_PREDICATES_FIELD_NUMBER: _ClassVar[int]
     generation: int
     staleness: _duration_pb2.Duration
     session_token: str
@@ -101,7 +167,8 @@ class GetContextResponse(_message.Message):
     walk: Walk
     documents: _containers.RepeatedCompositeFieldContainer[Document]
     invalid_document_count: int
-    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ...) -> None: ...
+    has_applied_predicates: bool
+    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ..., has_applied_predicates: bool = ...) -> None: ...
 
 class FeatureGroup(_message.Message):
     __slots__ = ("name", "written_generation", "values", "packed_row", "history_id", "term", "schema_generation")
@@ -158,18 +225,20 @@ class Node(_message.Message):
     def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., type: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class Document(_message.Message):
-    __slots__ = ("id", "written_generation", "score", "labels", "text")
+    __slots__ = ("id", "written_generation", "score", "labels", "text", "properties")
     ID_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SCORE_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
+    PROPERTIES_FIELD_NUMBER: _ClassVar[int]
     id: str
     written_generation: int
     score: float
     labels: _containers.RepeatedScalarFieldContainer[str]
     text: str
-    def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., score: _Optional[float] = ..., labels: _Optional[_Iterable[str]] = ..., text: _Optional[str] = ...) -> None: ...
+    properties: _struct_pb2.Struct
+    def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., score: _Optional[float] = ..., labels: _Optional[_Iterable[str]] = ..., text: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class ContextRequestBatch(_message.Message):
     __slots__ = ("requests",)

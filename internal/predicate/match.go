@@ -1,0 +1,131 @@
+package predicate
+
+import (
+	"bytes"
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/values"
+)
+
+// columnTests has the comparisons of one column, as the bits that they set.
+type columnTests struct {
+	isUsed    bool
+	bitsByKey map[string]uint64
+	ranges    []Expression
+}
+
+// addTest makes the matching of an item set the bit of comparison if that holds.
+func (p *Program) addTest(comparison Expression) {
+	if comparison.Kind == HasLabel {
+		p.bitsByLabel = addBits(p.bitsByLabel, comparison)
+		return
+	}
+	property := comparison.Column.Property
+	if p.testsByProperty[property] == nil {
+		p.testsByProperty[property] = new([typeCount]columnTests)
+	}
+	tests := &p.testsByProperty[property][comparison.Column.Type]
+	tests.isUsed = true
+	if comparison.Kind == InSet {
+		tests.bitsByKey = addBits(tests.bitsByKey, comparison)
+	} else {
+		tests.ranges = append(tests.ranges, comparison)
+	}
+}
+
+func addBits(bitsByKey map[string]uint64, comparison Expression) map[string]uint64 {
+	if bitsByKey == nil {
+		bitsByKey = make(map[string]uint64, len(comparison.Keys))
+	}
+	for _, key := range comparison.Keys {
+		bitsByKey[key] |= comparison.bit
+	}
+	return bitsByKey
+}
+
+// MatchProperties reports whether an item without labels matches. properties is an encoded google.protobuf.Struct.
+func (p *Program) MatchProperties(properties []byte) bool { return p.MatchDocument(nil, properties) }
+
+// MatchDocument is MatchProperties for an item with labels.
+func (p *Program) MatchDocument(labels []string, properties []byte) bool {
+	var trueBits uint64
+	for _, label := range labels {
+		trueBits |= p.bitsByLabel[label]
+	}
+	visitProperties(properties, func(name, value []byte) {
+		tests := p.testsByProperty[string(name)]
+		if tests == nil {
+			return
+		}
+		trueBits |= tests[Presence].bitsByKey[""]
+		for valueType := Text; valueType < typeCount; valueType++ {
+			if tests[valueType].isUsed {
+				trueBits |= tests[valueType].testValue(valueType, value)
+			}
+		}
+	})
+	return p.Root.evaluate(trueBits)
+}
+
+// testValue returns the bits of the comparisons that hold for an encoded google.protobuf.Value. Only the lowest and
+// the highest key matter to a range, so a long list costs one pass, however many ranges there are.
+func (t *columnTests) testValue(valueType genpinv1.ValueType, value []byte) (trueBits uint64) {
+	var key, lowest, highest []byte
+	hasRangeKey := false
+	values.VisitTexts(value, func(text []byte) {
+		if valueType != Text {
+			var hasKey bool
+			if key, hasKey = appendKey(key[:0], valueType, text); !hasKey {
+				return
+			}
+			text = key
+		}
+		trueBits |= t.bitsByKey[string(text)]
+		if len(t.ranges) == 0 {
+			return
+		}
+		if !hasRangeKey || bytes.Compare(text, lowest) < 0 {
+			lowest = append(lowest[:0], text...)
+		}
+		if !hasRangeKey || bytes.Compare(text, highest) > 0 {
+			highest = append(highest[:0], text...)
+		}
+		hasRangeKey = true
+	})
+	lowestKey := string(lowest)
+	highestKey := string(highest)
+	for index := 0; hasRangeKey && index < len(t.ranges); index++ {
+		comparison := &t.ranges[index]
+		if comparison.IsSatisfiedBy(lowestKey) || comparison.IsSatisfiedBy(highestKey) {
+			trueBits |= comparison.bit
+		}
+	}
+	return trueBits
+}
+
+// evaluate returns the value of e, given the bits of the comparisons that hold.
+func (e *Expression) evaluate(trueBits uint64) bool {
+	if len(e.Operands) == 0 {
+		return trueBits&e.bit != 0
+	}
+	for index := range e.Operands {
+		// A false operand decides AllOf, and a true one decides the others.
+		if e.Operands[index].evaluate(trueBits) != (e.Kind == AllOf) {
+			return e.Kind == AnyOf
+		}
+	}
+	return e.Kind != AnyOf
+}
+
+// IsSatisfiedBy reports whether one key of its column satisfies a comparison.
+func (e *Expression) IsSatisfiedBy(key string) bool {
+	switch e.Kind {
+	case AtLeast:
+		return key >= e.Bound
+	case Below:
+		return key < e.Bound
+	}
+	_, isInSet := slices.BinarySearch(e.Keys, key)
+	return isInSet
+}

@@ -1,0 +1,135 @@
+// Package predicate checks, compiles and evaluates genpinv1.Predicate, and parses its text form.
+//
+// Each value of a property has a key in up to three types, and keys of one type compare bytewise. A compiled comparison
+// is a set or a half-open range of keys. The walker tests one item at a time with Program.MatchProperties, and the
+// search index keeps the same keys in sorted columns, so both agree by construction.
+//
+// Invariants:
+//   - A Program is immutable, and has at most limits.MaxComparisons comparisons.
+//   - Matching an item takes time linear in its size plus that of the expression, never in their product.
+package predicate
+
+import (
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/values"
+	"github.com/bilmora/genpin/internal/wire"
+	"github.com/bilmora/genpin/internal/wire/fieldnumber"
+)
+
+// The types of keys.
+const (
+	// Presence is the type of the one empty key that every property has unless it is null.
+	Presence = genpinv1.ValueType_VALUE_TYPE_UNSPECIFIED
+	Text     = genpinv1.ValueType_VALUE_TYPE_TEXT
+	Number   = genpinv1.ValueType_VALUE_TYPE_NUMBER
+	Time     = genpinv1.ValueType_VALUE_TYPE_TIME
+
+	typeCount = Time + 1
+)
+
+// Column identifies the keys of one type of one property.
+type Column struct {
+	Property string
+	Type     genpinv1.ValueType
+}
+
+// Kind says what an Expression is.
+type Kind uint8
+
+// The kinds. Those after NoneOf are comparisons. The last three hold if any key of their column satisfies them.
+const (
+	AllOf Kind = iota
+	AnyOf
+	NoneOf
+	// HasLabel holds if a document has one of Keys as a label.
+	HasLabel
+	// InSet is satisfied by one of Keys, AtLeast by a key of at least Bound, and Below by a key below it.
+	InSet
+	AtLeast
+	Below
+)
+
+// Expression is one node of a compiled predicate.
+type Expression struct {
+	Kind Kind
+	// Operands are those of AllOf, AnyOf and NoneOf. There is at least one.
+	Operands []Expression
+
+	Column Column
+	// Keys is ascending and has no duplicates.
+	Keys  []string
+	Bound string
+	// bit has one bit set, which differs between the comparisons of a Program.
+	bit uint64
+}
+
+// Program is a compiled predicate.
+type Program struct {
+	Root Expression
+	// testsByProperty and bitsByLabel have the comparisons, arranged for matching one item.
+	testsByProperty map[string]*[typeCount]columnTests
+	bitsByLabel     map[string]uint64
+}
+
+// appendKey appends the key of text in valueType, if it has one. valueType is not Presence.
+func appendKey(destination []byte, valueType genpinv1.ValueType, text []byte) (extended []byte, hasKey bool) {
+	switch valueType {
+	case Number:
+		return values.AppendNumberKey(destination, text)
+	case Time:
+		return values.AppendTimeKey(destination, text)
+	}
+	return append(destination, text...), true
+}
+
+// visitProperties calls visit with the name and the encoded google.protobuf.Value of each member of an encoded
+// google.protobuf.Struct that is not null.
+func visitProperties(properties []byte, visit func(name, value []byte)) {
+	for entries := (wire.Reader{Rest: properties}); entries.Next(); {
+		var name, value []byte
+		for fields := (wire.Reader{Rest: entries.Bytes}); fields.Next(); {
+			switch fields.Number {
+			case fieldnumber.FieldsEntryKey:
+				name = fields.Bytes
+			case fieldnumber.FieldsEntryValue:
+				value = fields.Bytes
+			}
+		}
+		if kind := (wire.Reader{Rest: value}); kind.Next() && kind.Number != fieldnumber.ValueNullValue {
+			visit(name, value)
+		}
+	}
+}
+
+// VisitKeys calls visit with every key of an encoded google.protobuf.Struct. key is valid only during the call.
+func VisitKeys(properties []byte, visit func(column Column, key []byte)) {
+	var key []byte
+	visitProperties(properties, func(name, value []byte) {
+		property := string(name)
+		visit(Column{property, Presence}, nil)
+		values.VisitTexts(value, func(text []byte) {
+			for valueType := Text; valueType < typeCount; valueType++ {
+				var hasKey bool
+				if key, hasKey = appendKey(key[:0], valueType, text); hasKey {
+					visit(Column{property, valueType}, key)
+				}
+			}
+		})
+	})
+}
+
+// VisitComparisons calls visit with each comparison of source, which may be nil, from left to right.
+func VisitComparisons(source *genpinv1.Predicate, visit func(comparison *genpinv1.Predicate)) {
+	if source == nil {
+		return
+	}
+	operands := slices.Concat(source.AllOf, source.AnyOf, source.NoneOf)
+	if len(operands) == 0 {
+		visit(source)
+	}
+	for _, operand := range operands {
+		VisitComparisons(operand, visit)
+	}
+}

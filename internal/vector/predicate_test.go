@@ -1,0 +1,99 @@
+package vector
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/structpb"
+
+	"github.com/bilmora/genpin/internal/predicate"
+	"github.com/bilmora/genpin/internal/predicate/predicatetest"
+	"github.com/bilmora/genpin/internal/vector/vectortest"
+)
+
+func (m *model) putWithProperties(id string, values []float32, generation uint64, properties *structpb.Struct, labels ...string) {
+	encoded, err := proto.Marshal(properties)
+	require.NoError(m.t, err)
+	m.nextProperties = encoded
+	m.put(id, values, generation, labels...)
+}
+
+// The rows pass through tails, the live segment and superseded segments, in each layout.
+func TestPredicatesAgreeWithNaiveEvaluator(t *testing.T) {
+	for _, kind := range []layoutKind{clusterLayout, basisLayout} {
+		random := rand.New(rand.NewPCG(7, uint64(kind)))
+		draw := vectortest.NewClustered(32, 10, 0.8)
+		m := newModel(t, Options{Dimension: 32, Metric: Cosine})
+		m.indexes[0].forcedLayout = kind
+		itemByPayload := map[string]predicatetest.Item{}
+		for generation := uint64(1); generation <= 5; generation++ {
+			for range 700 {
+				item := predicatetest.Item{Labels: []string{fmt.Sprint("tier=", random.IntN(4))}}
+				// In the first generation the columns are sparse.
+				if generation > 1 || random.IntN(8) == 0 {
+					item.Properties = predicatetest.DrawProperties(random)
+				}
+				m.putWithProperties(fmt.Sprint(random.IntN(2500)), draw(random), generation, item.Properties, item.Labels...)
+				itemByPayload[string(m.rows[len(m.rows)-1].Payload)] = item
+			}
+			for round := range 24 {
+				if round == 12 && generation != 3 {
+					m.merge()
+				}
+				source := predicatetest.Generator{Random: random, Label: "tier"}.DrawPredicate()
+				query := Query{Generation: 1 + random.Uint64N(generation), Vector: draw(random), K: len(m.rows)}
+				if random.IntN(3) == 0 {
+					query.Filters = [][]string{{"tier=0", "tier=1"}}
+				}
+				expected := slices.DeleteFunc(m.searchByBruteForce(query), func(hit Hit) bool {
+					return !predicatetest.Match(source, itemByPayload[string(hit.Payload)])
+				})
+				program, refusal := predicate.Compile("", source, predicate.InSearchQuery)
+				require.Nil(t, refusal)
+				query.Predicate = program
+				for _, query.K = range []int{query.K, 10} {
+					err := compareResult(m.search(query)[0], expected[:min(len(expected), query.K)])
+					require.NoError(t, err, "layout %d, generation %d, predicate {%v}", kind, generation, source)
+				}
+			}
+		}
+	}
+}
+
+// BenchmarkPredicate searches documents that have a distinct time each, a language and a model.
+func BenchmarkPredicate(b *testing.B) {
+	const rowCount = 200_000
+	random := rand.New(rand.NewPCG(8, 8))
+	draw := vectortest.NewClustered(128, 200, 0.8)
+	m := newModel(b, Options{Dimension: 128, Metric: Cosine})
+	for index := range rowCount {
+		model := fmt.Sprint("m", random.IntN(50))
+		properties, err := structpb.NewStruct(map[string]any{
+			"published": time.Unix(1_800_000_000+random.Int64N(1e8), 0).UTC().Format(time.RFC3339),
+			"language":  []string{"de", "en"}[random.IntN(2)], "model": model,
+		})
+		require.NoError(b, err)
+		m.putWithProperties(fmt.Sprint(index), draw(random), 1, properties, "model="+model)
+	}
+	m.merge()
+	for _, text := range []string{
+		"", "label(model) in ('m1', 'm2')", "model in ('m1', 'm2')", "published >= 2028-01-01",
+		"model in ('m1', 'm2') and language = 'de' and published >= 2028-01-01 and published < 2029-06-01",
+	} {
+		b.Run(text, func(b *testing.B) {
+			query := Query{Generation: 1, K: 20}
+			if source, err := predicate.Parse(text); err == nil {
+				query.Predicate, _ = predicate.Compile("", source, predicate.InSearchQuery)
+			}
+			for b.Loop() {
+				query.Vector = m.rows[random.IntN(rowCount)].Vector
+				m.search(query)
+			}
+		})
+	}
+}

@@ -1,0 +1,293 @@
+package vector
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/bilmora/genpin/internal/predicate"
+)
+
+const (
+	// A column with a key for at least 1/denseColumnDivisor of the rows of its segment gets bitmaps.
+	denseColumnDivisor = 4
+	// Such a column has a bitmap of the rows before and of those after each of checkpointCount evenly spaced entries, and
+	// one for each key with at least 1/checkpointCount of its entries. No comparison sets more bits than that one by one.
+	checkpointCount = 32
+)
+
+// tailColumn maps each key of one property column of a tail segment to its rows. A row may repeat.
+type tailColumn map[string][]uint32
+
+// sortedColumn has the keys of one property column of a sorted segment, in ascending order. An entry is one row of one
+// key. Only the bitmaps hold pointers, so a million distinct times cost the garbage collector nothing.
+type sortedColumn struct {
+	// Key i is keyBytes[keyStarts[i]:keyStarts[i+1]], and has the entries rows[entryStarts[i]:entryStarts[i+1]].
+	keyBytes    []byte
+	keyStarts   []int
+	entryStarts []int
+	rows        []uint32
+
+	// The remaining fields are empty unless the column is dense. before[i] has the rows of the entries below
+	// getCheckpoint(i), and after[i] those of the others.
+	before, after []bitmap
+	// frequentRows is keyed by the index of a key.
+	frequentRows map[int]bitmap
+}
+
+// addProperties adds the keys of an encoded google.protobuf.Struct to a tail. It needs s.postingsMutex.
+func (s *segment) addProperties(row uint32, properties []byte) {
+	predicate.VisitKeys(properties, func(name predicate.Column, key []byte) {
+		column := s.tailColumns[name]
+		if column == nil {
+			column = tailColumn{}
+			s.tailColumns[name] = column
+		}
+		column[string(key)] = append(column[string(key)], row)
+	})
+}
+
+// addMatches adds the rows that satisfy a comparison to matches.
+func (c tailColumn) addMatches(comparison *predicate.Expression, matches bitmap) {
+	if comparison.Kind == predicate.InSet && len(comparison.Keys) <= len(c) {
+		for _, key := range comparison.Keys {
+			matches.addRows(c[key])
+		}
+		return
+	}
+	for key, rows := range c {
+		if comparison.IsSatisfiedBy(key) {
+			matches.addRows(rows)
+		}
+	}
+}
+
+func (c *sortedColumn) countKeys() int { return len(c.keyStarts) - 1 }
+
+func (c *sortedColumn) getKey(index int) []byte {
+	return c.keyBytes[c.keyStarts[index]:c.keyStarts[index+1]]
+}
+
+func (c *sortedColumn) getRows(index int) []uint32 {
+	return c.rows[c.entryStarts[index]:c.entryStarts[index+1]]
+}
+
+// getCheckpoint returns the entry of checkpoint index, which is at most checkpointCount.
+func (c *sortedColumn) getCheckpoint(index int) int { return len(c.rows) * index / checkpointCount }
+
+// findKey returns the index of the first key that is at least key.
+func (c *sortedColumn) findKey(key string) int {
+	return sort.Search(c.countKeys(), func(index int) bool { return string(c.getKey(index)) >= key })
+}
+
+// addMatches adds the rows that satisfy a comparison to matches.
+func (c *sortedColumn) addMatches(comparison *predicate.Expression, matches bitmap) {
+	if comparison.Kind == predicate.InSet {
+		c.addSetMatches(comparison.Keys, matches)
+		return
+	}
+	boundary := c.entryStarts[c.findKey(comparison.Bound)]
+	// The boundary is between this checkpoint and the next.
+	checkpoint := min(boundary*checkpointCount/len(c.rows), checkpointCount-1)
+	isDense := c.before != nil
+	switch {
+	case comparison.Kind == predicate.Below && isDense:
+		matches.addBitmap(c.before[checkpoint])
+		matches.addRows(c.rows[c.getCheckpoint(checkpoint):boundary])
+	case comparison.Kind == predicate.Below:
+		matches.addRows(c.rows[:boundary])
+	case isDense:
+		matches.addBitmap(c.after[checkpoint+1])
+		matches.addRows(c.rows[boundary:c.getCheckpoint(checkpoint+1)])
+	default:
+		matches.addRows(c.rows[boundary:])
+	}
+}
+
+func (c *sortedColumn) addSetMatches(keys []string, matches bitmap) {
+	for _, key := range keys {
+		index := c.findKey(key)
+		if index == c.countKeys() || string(c.getKey(index)) != key {
+			continue
+		}
+		if rows, isFrequent := c.frequentRows[index]; isFrequent {
+			matches.addBitmap(rows)
+		} else {
+			matches.addRows(c.getRows(index))
+		}
+	}
+}
+
+func newSortedColumn() *sortedColumn {
+	return &sortedColumn{keyStarts: []int{0}, entryStarts: []int{0}}
+}
+
+// addEntries adds rows to the key that endKey ends next. It translates them with successors unless that is nil:
+// successors[row] is the new row plus 1, or 0 for a row that is dropped.
+func (c *sortedColumn) addEntries(rows, successors []uint32) {
+	if successors == nil {
+		c.rows = append(c.rows, rows...)
+		return
+	}
+	for _, row := range rows {
+		if successor := successors[row]; successor > 0 {
+			c.rows = append(c.rows, successor-1)
+		}
+	}
+}
+
+// endKey gives key to the entries that were added since the previous call, if there are any. It must exceed the previous key.
+func (c *sortedColumn) endKey(key []byte) {
+	if len(c.rows) > c.entryStarts[c.countKeys()] {
+		c.keyBytes = append(c.keyBytes, key...)
+		c.keyStarts = append(c.keyStarts, len(c.keyBytes))
+		c.entryStarts = append(c.entryStarts, len(c.rows))
+	}
+}
+
+// columnSource is a column of a segment that is being merged, with the successors of its rows as addEntries takes them.
+type columnSource struct {
+	*sortedColumn
+	successors []uint32
+}
+
+func (c tailColumn) sortKeys() *sortedColumn {
+	sorted := newSortedColumn()
+	for _, key := range slices.Sorted(maps.Keys(c)) {
+		sorted.addEntries(c[key], nil)
+		sorted.endKey([]byte(key))
+	}
+	return sorted
+}
+
+// mergeColumnPair returns the surviving entries of both sources.
+func mergeColumnPair(first, second columnSource) *sortedColumn {
+	merged := newSortedColumn()
+	merged.rows = make([]uint32, 0, len(first.rows)+len(second.rows))
+	var firstIndex, secondIndex int
+	for firstIndex < first.countKeys() || secondIndex < second.countKeys() {
+		// order is negative if only first has the next key, and positive if only second has it.
+		order := -1
+		if firstIndex == first.countKeys() {
+			order = 1
+		} else if secondIndex < second.countKeys() {
+			order = bytes.Compare(first.getKey(firstIndex), second.getKey(secondIndex))
+		}
+		var key []byte
+		if order <= 0 {
+			key = first.getKey(firstIndex)
+			merged.addEntries(first.getRows(firstIndex), first.successors)
+			firstIndex++
+		}
+		if order >= 0 {
+			key = second.getKey(secondIndex)
+			merged.addEntries(second.getRows(secondIndex), second.successors)
+			secondIndex++
+		}
+		merged.endKey(key)
+	}
+	return merged
+}
+
+// mergeColumnSources merges the two smallest sources until one is left, so a large one is copied only once.
+func mergeColumnSources(sources []columnSource) *sortedColumn {
+	// The empty source makes sure that even a single one is translated.
+	sources = append(sources, columnSource{sortedColumn: newSortedColumn()})
+	for len(sources) > 1 {
+		slices.SortFunc(sources, func(a, b columnSource) int { return cmp.Compare(len(a.rows), len(b.rows)) })
+		sources[1] = columnSource{sortedColumn: mergeColumnPair(sources[0], sources[1])}
+		sources = sources[1:]
+	}
+	return sources[0].sortedColumn
+}
+
+// mergeColumns sets the columns of s from sources. successors has those of each source, or nil if s has none of its rows.
+func (s *segment) mergeColumns(sources []*segment, successors [][]uint32) {
+	sourcesByName := map[predicate.Column][]columnSource{}
+	for index, source := range sources {
+		if successors[index] == nil {
+			continue
+		}
+		for name, column := range source.sortedColumns {
+			sourcesByName[name] = append(sourcesByName[name], columnSource{column, successors[index]})
+		}
+		for name, column := range source.tailColumns {
+			sourcesByName[name] = append(sourcesByName[name], columnSource{column.sortKeys(), successors[index]})
+		}
+	}
+	s.sortedColumns = map[predicate.Column]*sortedColumn{}
+	for name, columnSources := range sourcesByName {
+		if column := mergeColumnSources(columnSources); len(column.rows) > 0 {
+			column.buildBitmaps(len(s.rows), name.Type != predicate.Presence)
+			s.sortedColumns[name] = column
+		}
+	}
+}
+
+// buildBitmaps adds the bitmaps of a dense column of a segment with rowCount rows.
+func (c *sortedColumn) buildBitmaps(rowCount int, hasRanges bool) {
+	if len(c.rows)*denseColumnDivisor < rowCount {
+		return
+	}
+	c.frequentRows = map[int]bitmap{}
+	for index := range c.countKeys() {
+		if rows := c.getRows(index); len(rows)*checkpointCount >= len(c.rows) {
+			c.frequentRows[index] = bitmap(nil).resize(rowCount)
+			c.frequentRows[index].addRows(rows)
+		}
+	}
+	if !hasRanges {
+		return
+	}
+	c.before = make([]bitmap, checkpointCount+1)
+	c.after = make([]bitmap, checkpointCount+1)
+	c.before[0] = bitmap(nil).resize(rowCount)
+	c.after[checkpointCount] = c.before[0]
+	for step := range checkpointCount {
+		c.before[step+1] = slices.Clone(c.before[step])
+		c.before[step+1].addRows(c.rows[c.getCheckpoint(step):c.getCheckpoint(step+1)])
+		next := checkpointCount - step
+		c.after[next-1] = slices.Clone(c.after[next])
+		c.after[next-1].addRows(c.rows[c.getCheckpoint(next-1):c.getCheckpoint(next)])
+	}
+}
+
+// evaluateExpression sets scratch[0] to the rows of s that match expression, and may overwrite one further element of
+// scratch for each level of nesting. It needs s.postingsMutex.
+func (s *segment) evaluateExpression(expression *predicate.Expression, scratch []bitmap) {
+	if len(expression.Operands) == 0 {
+		scratch[0] = scratch[0].resize(len(s.rows))
+		s.addComparisonMatches(expression, scratch[0])
+		return
+	}
+	s.evaluateExpression(&expression.Operands[0], scratch)
+	matches := scratch[0]
+	for index := 1; index < len(expression.Operands); index++ {
+		s.evaluateExpression(&expression.Operands[index], scratch[1:])
+		if expression.Kind == predicate.AllOf {
+			matches.intersect(scratch[1])
+		} else {
+			matches.addBitmap(scratch[1])
+		}
+	}
+	if expression.Kind == predicate.NoneOf {
+		for index := range matches {
+			matches[index] = ^matches[index]
+		}
+		if usedBitCount := len(s.rows) % 64; usedBitCount > 0 {
+			matches[len(matches)-1] &= 1<<usedBitCount - 1
+		}
+	}
+}
+
+func (s *segment) addComparisonMatches(comparison *predicate.Expression, matches bitmap) {
+	if comparison.Kind == predicate.HasLabel {
+		s.addLabelMatches(comparison.Keys, matches)
+	} else if column := s.sortedColumns[comparison.Column]; column != nil {
+		column.addMatches(comparison, matches)
+	} else {
+		s.tailColumns[comparison.Column].addMatches(comparison, matches)
+	}
+}
