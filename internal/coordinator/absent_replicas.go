@@ -12,7 +12,7 @@ import (
 )
 
 // isObsolete reports whether the status omits r: it is disconnected, the placement has taken its shard from its host, and
-// another replica serves that. One whose heldGeneration is above newestHead is not obsolete, because it may halt the outbox.
+// another replica serves that. One whose heldGeneration is above newestHead is not obsolete, because it may fail the head check.
 func (p *publisher) isObsolete(r *replica) bool {
 	placed := p.placement.GetHosts()[r.identity.Node]
 	return !r.isConnected && placed.GetStore() == r.identity.Store && !slices.Contains(placed.Shards, r.identity.Shard) &&

@@ -110,7 +110,7 @@ func newGroups(env *environment) (*groups, error) {
 // addGroup makes this node a member of the group of target.
 func (g *groups) addGroup(target *router.Route, machine replication.StateMachine) (*replication.Group, error) {
 	group, err := g.host.AddGroup(replication.GroupConfig{
-		Name: target.Name, StateMachine: machine, SnapshotEntries: g.options.snapshotEntries, MaxTrimmedTerms: g.options.maxTrimmedTerms,
+		Name: target.Name, StateMachine: machine, SnapshotEntries: g.options.snapshotEntries,
 		SnapshotBytes: g.segmentBytes, SegmentBytes: cmp.Or(g.options.segmentBytes, g.segmentBytes), UsesReserve: target == g.sequencerRoute,
 		// In set 0 the cut follows a partition's commit on the same streams, and followers need both.
 		DefersCommitNotices: g.node.Spec.Set == 0 && target != g.sequencerRoute,

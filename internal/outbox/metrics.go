@@ -66,7 +66,7 @@ func registerGauges(registry prometheus.Registerer, groups *groups, subscription
 	})
 	addGauge("subscribers", "Open subscriptions.", nil, subscriptions.GetSubscriberCount)
 	addGauge("queued_bytes", "Requests that are being admitted.", nil, admission.getQueuedBytes)
-	addGauge("refusing_appends", "1 if the disk is nearly full, the outbox has halted or waits for backup_url, or another set has no serving node.", nil, func() uint64 { return node.ConvertBool[uint64](admission.checkWritable() != nil) })
+	addGauge("refusing_appends", "1 if the disk is nearly full, the outbox has the wrong disks or waits for backup_url, or another set has no serving node.", nil, func() uint64 { return node.ConvertBool[uint64](admission.checkWritable() != nil) })
 	addGroupGauges := func(name string, group *replication.Group) {
 		labels := prometheus.Labels{"group": name}
 		addGauge("is_leader", "1 if this node leads the group.", labels, func() uint64 { return node.ConvertBool[uint64](group.GetTermState().IsLeader) })

@@ -32,10 +32,9 @@ type options struct {
 	streamIdleTimeout   time.Duration
 	stagingIdleTimeout  time.Duration
 	backfillIdleTimeout time.Duration
-	// snapshotEntries, segmentBytes and maxTrimmedTerms are 0 for their defaults.
+	// snapshotEntries and segmentBytes are 0 for their defaults.
 	snapshotEntries int
 	segmentBytes    int
-	maxTrimmedTerms int
 	// tailCutCount and sliceCacheBytes bound the cuts and the mutations that stay in memory.
 	tailCutCount    int
 	sliceCacheBytes int

@@ -145,7 +145,7 @@ func (m *partitionMember) commitEpochMarkers(ctx context.Context) error {
 	return nil
 }
 
-// monitorLogs halts this node while a partition of this set lacks what the head claims.
+// monitorLogs blocks this node while a partition of this set lacks what the head claims.
 func (g *groups) monitorLogs(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if head := g.cuts.GetHeadCut(); head != nil {

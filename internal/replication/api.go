@@ -59,8 +59,6 @@ type GroupConfig struct {
 	MaxPendingBytes int
 	// SegmentBytes is the size of a log segment file. The default is 64 MiB.
 	SegmentBytes int
-	// MaxTrimmedTerms bounds the terms that a trim keeps of the trimmed entries. The default, and the most that has an effect, is 1,024.
-	MaxTrimmedTerms int
 	// DefersCommitNotices lets the leader tell a follower of a commit with the Host's next message to it, at the
 	// latest with the next heartbeat. That saves a message and a wake-up of each follower per commit. It is off
 	// because followers apply later; set it where they need not be prompt, or where another message follows each

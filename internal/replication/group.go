@@ -148,7 +148,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 		isDamaged: d.isDamaged, damagedTerm: d.damagedTerm, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
 		defersCommitNotices: g.config.DefersCommitNotices, failsOverQuickly: g.host.config.FailsOverQuickly,
 		silenceTicks: defaultSilenceTicks, resumesFromMinority: g.config.ResumesFromMinority, usesReserve: g.config.UsesReserve, applied: applied,
-		maxTrimmedTerms: g.config.MaxTrimmedTerms, tickInterval: g.host.config.TickInterval, logHandover: g.logHandover,
+		tickInterval: g.host.config.TickInterval, logHandover: g.logHandover,
 	}, log)}
 
 	g.setIncarnation(current)

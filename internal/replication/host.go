@@ -102,7 +102,7 @@ func (h *Host) AddGroup(config GroupConfig) (*Group, error) {
 		return nil, fmt.Errorf("replication: group name %q must be unique and match %s", config.Name, groupNamePattern)
 	case config.StateMachine == nil:
 		return nil, fmt.Errorf("replication: group %q has no StateMachine", config.Name)
-	case min(config.SnapshotEntries, config.SnapshotBytes, config.CacheBytes, config.MaxPendingBytes, config.SegmentBytes, config.MaxTrimmedTerms) < 0:
+	case min(config.SnapshotEntries, config.SnapshotBytes, config.CacheBytes, config.MaxPendingBytes, config.SegmentBytes) < 0:
 		return nil, fmt.Errorf("replication: group %q has a negative size or count", config.Name)
 	}
 	config.SnapshotEntries = cmp.Or(config.SnapshotEntries, defaultSnapshotEntries)

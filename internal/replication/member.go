@@ -52,8 +52,6 @@ type memberConfig struct {
 	applied    entryID
 	cacheBytes int
 	logger     raft.Logger
-	// maxTrimmedTerms is GroupConfig.MaxTrimmedTerms.
-	maxTrimmedTerms int
 	// defersCommitNotices is GroupConfig.DefersCommitNotices.
 	defersCommitNotices bool
 	// failsOverQuickly is HostConfig.FailsOverQuickly.

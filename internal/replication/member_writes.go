@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -167,7 +166,7 @@ func (m *member) trimLog(allowedIndex uint64) {
 	m.log.snapshotIndexes = m.log.snapshotIndexes[count-1:]
 	allTerms := m.log.getAllTerms()
 	m.log.terms.trim(m.log.snapshotIndexes[0])
-	trimmedTerms := allTerms.getPrefix(m.log.terms.getBase()).getNewest(cmp.Or(m.maxTrimmedTerms, maxTrimmedTerms))
+	trimmedTerms := allTerms.getPrefix(m.log.terms.getBase())
 	m.queueWrite(writeRequest{trimIndex: m.log.snapshotIndexes[0], trimmedTerms: trimmedTerms})
 }
 

@@ -71,17 +71,6 @@ func (g *Group) GetEntryTerm(index uint64) uint64 {
 	return id.term
 }
 
-// GetProposalTerm is GetEntryTerm for the proposed entry that laterCount others follow up to the applied lastIndex.
-func (g *Group) GetProposalTerm(lastIndex, laterCount uint64) uint64 {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	m := g.getServingMember()
-	if m == nil {
-		return 0
-	}
-	return m.log.getAllTerms().getProposalTerm(lastIndex, laterCount)
-}
-
 // ReadEntries returns consecutive committed entries from first to at most last (inclusive): at
 // least one, and no more once maxBytes is reached. Callers loop. Errors: ErrTrimmed,
 // ErrNotCommitted, ErrNotServing.

@@ -31,22 +31,6 @@ func (t termIndex) getID(index uint64) (entryID, bool) {
 	return entryID{t[t.findRun(index)].term, index}, true
 }
 
-// getProposalTerm returns the term of the proposal that laterCount others follow up to lastIndex, or 0 if it is not above
-// the base. Every entry is a proposal, except for the empty one with which a leader begins its term.
-func (t termIndex) getProposalTerm(lastIndex, laterCount uint64) uint64 {
-	for run := t.findRun(lastIndex); run > 0 && run < len(t); run-- {
-		count := min(t[run].index, lastIndex) - t[run-1].index
-		if t[run].term != t[run-1].term {
-			count--
-		}
-		if laterCount < count {
-			return t[run].term
-		}
-		laterCount -= count
-	}
-	return 0
-}
-
 func (t termIndex) contains(id entryID) bool {
 	own, found := t.getID(id.index)
 	return found && own == id

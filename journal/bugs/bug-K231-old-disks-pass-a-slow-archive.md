@@ -1,5 +1,7 @@
 # K231: old disks pass a slow archive, and a restore joins two histories
 
+**Ended by [numbered epochs](../numbered-epochs.md).** A cold start now waits for the marked location. The rest describes the mechanism that they replaced.
+
 **Found by** an independent tester (a model): all disks were rolled back while S3 answered after 2.5 s. The cluster went on, the archive continued after its old end, and a restore gave a state that had never existed.
 
 **Cause.** The [comparison with the archive](bug-K161-restore-splices-histories.md) counted as passed after 2 s or an error, and nothing repeated it.

@@ -1,5 +1,7 @@
 # K350: a running gateway keeps the state of a discarded history
 
+**Ended by [numbered epochs](../numbered-epochs.md).** Epoch numbers ascend across an undone rollback, and a gateway follows a confirmation of another branch. The rest describes the mechanism that they replaced.
+
 - **Found by** an independent tester (a model).
 - **How it showed.** A gateway kept running while a rollback was undone. It then returned discarded documents and values under discarded column names. If the discarded history was longer, it refused valid leases and blamed the replicas.
 - **Cause.** The document cache, the schema cache and the tracker assume that a generation has one content within a history id. The tracker never compared new terms with the known ones.

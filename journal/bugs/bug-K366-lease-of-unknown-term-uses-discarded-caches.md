@@ -1,5 +1,7 @@
 # K366: a gateway without coordinators answers a valid lease from discarded caches
 
+**Ended by [numbered epochs](../numbered-epochs.md).** Cache keys are now unique. The rest describes the mechanism that they replaced.
+
 - **Found by** an independent tester (a model), testing the fix of [K350](bug-K350-gateway-keeps-discarded-history.md).
 - **How it showed.** A gateway was cut off from the coordinators while a rollback was undone. One retention window later, it answered another gateway's leases with discarded column names. The test also shows discarded documents.
 - **Cause.** Only the replicas' check for conflicting terms protected it, and they had trimmed the term that conflicts.

@@ -1,4 +1,6 @@
-# K388: one halted outbox node stops a set whose other nodes could serve (open)
+# K388: one halted outbox node stops a set whose other nodes could serve
+
+**Ended by [numbered epochs](../numbered-epochs.md).** An unmarked location is unavailable, and a running node compares nothing with the archive. The rest describes the mechanism that they replaced.
 
 - **Found by** a developer (a model), from a lead.
 - **How it showed.** One node halted for a stray segment in its own backup location. Outside set 0 it kept its partitions, which refused every request.

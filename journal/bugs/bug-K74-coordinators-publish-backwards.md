@@ -1,5 +1,7 @@
 # K74, K95: coordinators with empty or old disks
 
+**Ended by [numbered epochs](../numbered-epochs.md).** The coordinators now record each publication in the sequencer first. The rest describes the mechanism that they replaced.
+
 Found by an independent tester (a model).
 
 **How it showed.** K74: default reads went back in time after the coordinators had lost their disks. K95: empty coordinators and a restoring shard waited for each other at `history_budget`.

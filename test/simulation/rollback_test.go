@@ -401,35 +401,39 @@ func TestEmptyingAReplicaThatIsAheadEndsTheRefusal(t *testing.T) {
 	})
 }
 
-// The segments and backups of the discarded generations reach the location after the next epoch has begun.
+// The segments and backups of the discarded generations reach the location after the next epoch has begun. The graph's
+// hosts have lost their disks, and those are their newest backups.
 func TestLateUploadsOfDiscardedGenerationsAreIgnored(t *testing.T) {
-	runRollbackTest(t, simulation.Options{}, func(r rollbackTest) {
-		old, right, _ := r.writeTwoValues()
-		r.rollBackEverything(old)
-		r.Start("all")
-		r.WaitUntil(simulation.RecoveryTimeout, func(ctx context.Context) error {
-			_, err := r.Client.CreateSourceMarker(ctx)
-			return err
-		})
-		r.requireValue("old", newValueRequest("", ""))
-		time.Sleep(time.Second)
-		r.Kill("all")
-		objects := maps.Clone(right.objects)
-		maps.Copy(objects, r.Platform.Bucket.GetObjects())
-		require.True(r.T, slices.ContainsFunc(slices.Collect(maps.Keys(right.objects)), func(key string) bool {
-			_, isOld := old.objects[key]
-			return strings.Contains(key, "/graph-") && strings.HasSuffix(key, ".verified") && !isOld
-		}))
-		r.Platform.Bucket.SetObjects(objects)
+	for name, isOutboxUp := range map[string]bool{"with the outbox": true, "before the outbox starts": false} {
+		t.Run(name, func(t *testing.T) {
+			runRollbackTest(t, simulation.Options{}, func(r rollbackTest) {
+				old, right, _ := r.writeTwoValues()
+				require.True(r.T, slices.ContainsFunc(slices.Collect(maps.Keys(right.objects)), func(key string) bool {
+					_, isOld := old.objects[key]
+					return strings.Contains(key, "/graph-") && strings.HasSuffix(key, ".verified") && !isOld
+				}))
+				r.rollBackEverything(old)
+				r.Start("outbox", "coordinator", "feature", "document")
+				r.WaitUntil(simulation.RecoveryTimeout, func(ctx context.Context) error {
+					_, err := r.Client.CreateSourceMarker(ctx)
+					return err
+				})
+				if !isOutboxUp {
+					r.Kill("all")
+				}
+				objects := maps.Clone(right.objects)
+				maps.Copy(objects, r.Platform.Bucket.GetObjects())
+				r.Platform.Bucket.SetObjects(objects)
 
-		// The graph's hosts restore before the outbox or another replica tells the coordinators a head.
-		r.EraseDisks("graph")
-		r.Start("coordinator", "gateway", "graph")
-		time.Sleep(5 * time.Second)
-		r.Start("all")
-		r.requireValue("old", newValueRequest("", ""))
-		r.writeValue("later")
-	})
+				r.EraseDisks("graph")
+				r.Start("coordinator", "gateway", "graph")
+				time.Sleep(5 * time.Second)
+				r.Start("all")
+				r.requireValue("old", newValueRequest("", ""))
+				r.writeValue("later")
+			})
+		})
+	}
 }
 
 // A node of set 1 has followed the discarded cuts, and is cut off while set 0 begins its epoch.

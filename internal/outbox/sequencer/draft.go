@@ -49,7 +49,10 @@ func GetGenesisGeneration(cut *outboxpb.Cut) uint64 { return max(cut.GetRestoreG
 
 // CheckSuccessor returns an error unless next may follow previous, which is nil before the genesis record.
 func CheckSuccessor(previous, next *outboxpb.Cut) error {
-	expected := max(lineage.Lineage(next.Lineage).FindNext(previous.GetGeneration()), GetGenesisGeneration(next))
+	expected := max(previous.GetGeneration()+1, GetGenesisGeneration(next))
+	if epoch := lineage.Lineage(next.Lineage).GetNewestEpoch(); epoch != nil && epoch.ParentGeneration == previous.GetGeneration() {
+		expected = epoch.FirstGeneration
+	}
 	if next.Generation != expected || previous != nil && next.HistoryId != previous.HistoryId {
 		return fmt.Errorf("generation %d of history %d cannot follow generation %d of history %d",
 			next.Generation, next.HistoryId, previous.GetGeneration(), previous.GetHistoryId())
