@@ -14,6 +14,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/lineage"
 )
 
 // maxShownStreamCount is how many of the most recently active streams are printed without --json.
@@ -174,8 +175,13 @@ func formatReplicas(replicas []*genpinv1.ReplicaStatus, headGeneration uint64) [
 			state += ", not in sync"
 		}
 		durable := report.GetDurableGeneration()
-		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%d\t%d\t%s\t%s\t%d", apierror.GetStoreName(identity.GetStore()), identity.GetShard(), identity.GetNode(),
-			state, durable, max(headGeneration, durable)-durable, humanize.IBytes(report.GetLiveBytes()), humanize.IBytes(report.GetHistoryBytes()), report.GetBackupGeneration()))
+		// Generation numbers jump between epochs.
+		lag := "unknown"
+		if lineage.GetEpoch(durable) == lineage.GetEpoch(headGeneration) {
+			lag = fmt.Sprint(max(headGeneration, durable) - durable)
+		}
+		rows = append(rows, fmt.Sprintf("%s\t%d\t%s\t%s\t%d\t%s\t%s\t%s\t%d", apierror.GetStoreName(identity.GetStore()), identity.GetShard(), identity.GetNode(),
+			state, durable, lag, humanize.IBytes(report.GetLiveBytes()), humanize.IBytes(report.GetHistoryBytes()), report.GetBackupGeneration()))
 	}
 	return rows
 }
