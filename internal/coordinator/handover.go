@@ -18,8 +18,8 @@ const (
 	// successorCheckCount checks in a row must name the same successor. A replica that starts may call a follower
 	// just before it reaches the leader.
 	successorCheckCount = 3
-	// A member that has not read the outbox's head for headFailureTimeout, which outlasts a failover of the outbox, is impaired.
-	headFailureTimeout = time.Second
+	// A member is impaired once its reads of the head have failed for a failover of the outbox and headFailureMargin.
+	headFailureMargin = 400 * time.Millisecond
 	// A gateway asks every member ten times a second. The gateways count as silent after gatewaySilenceCheckCount checks without a request.
 	gatewaySilenceCheckCount = 4
 	// maxGatewayReportAge covers those checks, and the reconnection to a gateway that has started.
@@ -93,7 +93,7 @@ func (c *coordinator) reportFitness(ctx context.Context, host *replication.Host)
 func (c *coordinator) isIsolatedFromOutbox() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > headFailureTimeout
+	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > c.node.Timing.GetContactTimeout()+headFailureMargin
 }
 
 func (c *coordinator) areGatewaysSilent() bool {

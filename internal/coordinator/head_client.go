@@ -60,7 +60,7 @@ func (h *headClient) callRecordPublication(
 }
 
 func callLeader[Response any](ctx context.Context, h *headClient, call sequencerCall[Response]) (*Response, error) {
-	ctx, cancel := context.WithTimeout(ctx, headTimeout)
+	ctx, cancel := context.WithTimeout(ctx, h.node.Timing.Extend(headTimeout, 2))
 	defer cancel()
 	var outcome headOutcome[Response]
 	if h.leader.ID != 0 {

@@ -67,7 +67,7 @@ func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService
 }
 
 func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.node.Timing.Extend(statusTimeout, 4))
 	defer cancel()
 	config := s.node.Config
 	nodes := append(s.node.Members.ListOutboxMembers(), s.node.Members.Coordinators.ListMembers()...)

@@ -72,7 +72,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	health := &healthReporter{node: n, generations: reads.generations}
 
 	options := loop.Options{
-		Coordinators:        n.Members.Coordinators,
+		Coordinators: n.Members.Coordinators, Timing: n.Timing,
 		Config:              n.Config,
 		Cache:               documents,
 		History:             history,

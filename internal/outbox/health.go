@@ -16,9 +16,8 @@ import (
 const (
 	// confirmationInterval separates the checks that this node keeps up with the sequencer.
 	confirmationInterval = 200 * time.Millisecond
-	// maxFeedAge is how old the newest confirmed head may be before subscribers are sent elsewhere.
-	// It exceeds the duration of most elections.
-	maxFeedAge = 900 * time.Millisecond
+	// feedAgeMargin is added to the contact timeout for the copy of the entries.
+	feedAgeMargin = 300 * time.Millisecond
 )
 
 // healthMonitor measures how current this node is. One test covers a node that is recovering,
@@ -33,7 +32,13 @@ type healthMonitor struct {
 	currentTime timing.AtomicTime
 }
 
-func (m *healthMonitor) isCurrent() bool { return m.currentTime.GetAge() <= maxFeedAge }
+// getMaxFeedAge returns how old the newest confirmed head may be before subscribers are sent elsewhere. It exceeds the
+// duration of most elections.
+func (m *healthMonitor) getMaxFeedAge() time.Duration {
+	return m.node.Timing.GetContactTimeout() + feedAgeMargin
+}
+
+func (m *healthMonitor) isCurrent() bool { return m.currentTime.GetAge() <= m.getMaxFeedAge() }
 
 func (m *healthMonitor) confirmPeriodically(ctx context.Context) error {
 	for ctx.Err() == nil {
@@ -49,7 +54,7 @@ func (m *healthMonitor) confirmPeriodically(ctx context.Context) error {
 }
 
 func (m *healthMonitor) confirmHead(ctx context.Context, start time.Time) error {
-	ctx, cancel := context.WithTimeout(ctx, maxFeedAge)
+	ctx, cancel := context.WithTimeout(ctx, m.getMaxFeedAge())
 	defer cancel()
 	head, err := m.groups.cuts.SyncUncheckedHead(ctx)
 	if err != nil {
@@ -83,7 +88,7 @@ func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
 		m.node.SetServing(isServing)
 		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorIsolation sets the flag.
 		if m.groups.sequencer == nil {
-			m.groups.host.SetImpaired(m.groups.link.messageTime.GetAge() > router.PeerTimeout || m.groups.catchUp.isCatchingUp(time.Now()))
+			m.groups.host.SetImpaired(m.groups.link.messageTime.GetAge() > m.node.Timing.GetPeerTimeout() || m.groups.catchUp.isCatchingUp(time.Now()))
 		}
 	}
 	return nil

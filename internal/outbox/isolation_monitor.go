@@ -33,7 +33,7 @@ func (g *groups) monitorIsolation(ctx context.Context) error {
 	for len(linkedNodes[0]) > 0 && ctx.Err() == nil {
 		due := wait.AfterAligned(linkProbeInterval)
 		g.host.SetLinks(measureLinks(len(linkedNodes), g.node.Timing, func(index int) bool {
-			return isAnyCallSuccessful(ctx, g.node, linkedNodes[index], timeout, router.ProbeMember)
+			return isAnyCallSuccessful(ctx, g.node, linkedNodes[index], timeout, router.ProbeNode)
 		}), maxReportAge)
 		g.host.SetImpaired(g.catchUp.isCatchingUp(time.Now()))
 		_ = wait.Receive(ctx, due)

@@ -17,7 +17,6 @@ import (
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
-	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -107,7 +106,7 @@ func (l *itemLister) listReplicas(ctx context.Context, coordinator string) []*ge
 	if err != nil {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, router.PeerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, l.node.Timing.GetPeerTimeout())
 	defer cancel()
 	status, _ := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
 	return status.GetReplicas()

@@ -9,7 +9,6 @@ import (
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/backfill"
-	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -82,7 +81,7 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 	outages := map[*partitionMember]*outageDetector{}
 	interval := min(m.options.streamIdleTimeout, m.options.stagingIdleTimeout, m.options.backfillIdleTimeout) / expiryChecksPerTimeout
 	for _, member := range m.groups.allPartitions {
-		outages[member] = &outageDetector{maxSampleInterval: 2*interval + router.ContactTimeout}
+		outages[member] = &outageDetector{maxSampleInterval: 2*interval + m.node.Timing.GetContactTimeout()}
 	}
 	return repeatTask(ctx, m.node.Logger, interval, "cannot expire idle streams and backfills", func() (err error) {
 		acceptsAppends := m.checkOutbox(ctx) == nil
@@ -109,7 +108,7 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 
 // checkOutbox returns an error while all partitions refuse appends. It ignores a full disk, because only an expiry may be able to free that.
 func (m *maintenance) checkOutbox(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, router.ContactTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.node.Timing.GetContactTimeout())
 	defer cancel()
 	// SyncHead also fails before the head check, and while there is a blocker.
 	_, err := m.groups.cuts.SyncHead(ctx)

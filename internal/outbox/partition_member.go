@@ -144,7 +144,7 @@ func (m *partitionMember) GetStream(name string) (*outboxpb.StreamRecord, uint64
 
 // WaitForCommitted waits until this member has applied every entry committed before the call.
 func (m *partitionMember) WaitForCommitted(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, router.LeaderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.node.Timing.GetLeaderTimeout())
 	defer cancel()
 	if _, err := m.group.ReadBarrier(ctx); err != nil {
 		return apierror.New(apierror.OutboxUnavailable, "%s cannot confirm the state of %s: %v", m.node.Name, m.name, err)

@@ -42,8 +42,8 @@ func (s *peerService) ReadCuts(ctx context.Context, request *outboxpb.ReadCutsRe
 
 // ProbeNodes implements OutboxPeerService.
 func (s *peerService) ProbeNodes(ctx context.Context, request *outboxpb.ProbeNodesRequest) (*outboxpb.ProbeNodesResponse, error) {
-	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, router.PeerTimeout)
-	if !isAnyCallSuccessful(ctx, s.node, request.Nodes, timeout, router.ProbeMember) {
+	timeout := cmp.Or(time.Duration(request.TimeoutMs)*time.Millisecond, s.node.Timing.GetPeerTimeout())
+	if !isAnyCallSuccessful(ctx, s.node, request.Nodes, timeout, router.ProbeNode) {
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s reaches none of the nodes %q", s.node.Name, request.Nodes)
 	}
 	return &outboxpb.ProbeNodesResponse{}, nil

@@ -78,7 +78,7 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 	}
 	ctx, cancel := l.route.BindToLeader(ctx, member, connection)
 	defer cancel()
-	silenceTimer := time.AfterFunc(router.PeerTimeout, cancel)
+	silenceTimer := time.AfterFunc(l.node.Timing.GetPeerTimeout(), cancel)
 	defer silenceTimer.Stop()
 	group, ctx := errgroup.WithContext(ctx)
 	call, err := outboxpb.NewOutboxPeerServiceClient(connection).SyncCuts(ctx)
@@ -96,7 +96,7 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 			if err != nil {
 				return err
 			}
-			silenceTimer.Reset(router.PeerTimeout)
+			silenceTimer.Reset(l.node.Timing.GetPeerTimeout())
 			l.messageTime.Set(time.Now())
 			var blocker *apierror.Error
 			if list.Blocker != nil {

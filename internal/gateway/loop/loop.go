@@ -27,6 +27,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/timing"
 )
 
 const (
@@ -40,9 +41,7 @@ const (
 	// A scan of all deadlines takes at most checksPerScan checks, each of at least minScanStride reads.
 	checksPerScan = 8
 	minScanStride = 16
-	// A gateway that has had no confirmation, or no answer for a listed shard, for unhealthyAfter reports that. It is
-	// longer than a coordinator failover.
-	unhealthyAfter      = 600 * time.Millisecond
+	// maxHealthyRoundTrip is that of a confirmation within one site.
 	maxHealthyRoundTrip = 200 * time.Millisecond
 
 	never = time.Duration(math.MaxInt64)
@@ -59,6 +58,7 @@ var (
 type Options struct {
 	Config       *cluster.Config
 	Coordinators membership.View
+	Timing       timing.Profile
 	Connect      fanout.ConnectFunc
 	Cache        *cache.Cache
 	// History is shared with all other users of Cache.
@@ -273,7 +273,7 @@ func (l *Loop) runMaintenance() {
 	if l.maintainedAt-l.confirmer.GetConfirmedAt() > confirmationTimeout {
 		l.tracker.ObserveConfirmationLoss()
 	}
-	if l.maintainedAt-l.announcedAt > unhealthyAfter {
+	if l.maintainedAt-l.announcedAt > l.getUnhealthyDelay() {
 		l.tracker.ObserveSilence()
 	}
 	l.pacer.queueDelay = l.router.GetQueueDelay()
@@ -320,13 +320,13 @@ func (l *Loop) describeImpairment() string {
 	if err := l.tracker.GetHistoryError(); err != nil {
 		return err.Message
 	}
-	if l.maintainedAt-l.confirmer.GetConfirmedAt() > unhealthyAfter {
+	if l.maintainedAt-l.confirmer.GetConfirmedAt() > l.getUnhealthyDelay() {
 		return "no majority of the coordinators confirms the published generation" + l.confirmer.DescribeMismatch()
 	}
-	if l.confirmer.GetRoundTrip() > maxHealthyRoundTrip {
-		return "a round trip to the coordinators takes over " + maxHealthyRoundTrip.String()
+	if limit := l.options.Timing.Extend(maxHealthyRoundTrip, 2); l.confirmer.GetRoundTrip() > limit {
+		return "a round trip to the coordinators takes over " + limit.String()
 	}
-	if source, exists := l.router.FindUnreachableShard(l.maintainedAt - unhealthyAfter); exists {
+	if source, exists := l.router.FindUnreachableShard(l.maintainedAt - l.getUnhealthyDelay()); exists {
 		return apierror.New(apierror.StoreUnavailable, "no replica answers this gateway").WithShard(source.Store, source.Shard).Message
 	}
 	return ""
@@ -356,3 +356,7 @@ func (l *Loop) Stop() {
 	l.confirmer.Close()
 	l.router.Close()
 }
+
+// getUnhealthyDelay returns how long a gateway may lack a confirmation, or an answer for a listed shard, before it
+// reports that. It is longer than a coordinator failover.
+func (l *Loop) getUnhealthyDelay() time.Duration { return l.options.Timing.GetContactTimeout() }

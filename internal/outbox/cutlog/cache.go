@@ -148,8 +148,8 @@ func (c *cache) WaitForHead(ctx context.Context, isSatisfied func(*Head) bool) (
 				return nil, err
 			}
 		}
-		if min(time.Since(start), time.Since(head.ApplyTime), c.config.Router.GetContactAge()) > router.ContactTimeout {
-			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", c.config.NodeName, router.ContactTimeout)
+		if min(time.Since(start), time.Since(head.ApplyTime), c.config.Router.GetContactAge()) > c.config.Router.GetTiming().GetContactTimeout() {
+			return nil, apierror.New(apierror.OutboxUnavailable, "%s has had no contact with the sequencer for %v", c.config.NodeName, c.config.Router.GetTiming().GetContactTimeout())
 		}
 		if err := wait.Receive(ctx, changed); err != nil {
 			return nil, err
@@ -174,7 +174,7 @@ func (c *cache) SyncUncheckedHead(ctx context.Context) (*Head, error) {
 }
 
 func (c *cache) readHead(ctx context.Context, requiresHeadCheck bool) (*Head, error) {
-	ctx, cancel := context.WithTimeout(ctx, router.LeaderTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.config.Router.GetTiming().GetLeaderTimeout())
 	defer cancel()
 	generation, err := c.source.syncGeneration(ctx, requiresHeadCheck)
 	if err != nil {
@@ -219,7 +219,7 @@ func (c *cache) fetchLeaderGeneration(
 }
 
 func (c *cache) callSyncHead(ctx context.Context) (*genpinv1.SyncHeadResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, router.PeerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.config.Router.GetTiming().GetPeerTimeout())
 	defer cancel()
 	return router.CallOnce(c.config.Route, func(client router.Client) (*genpinv1.SyncHeadResponse, error) {
 		return client.SyncHead(ctx, &genpinv1.SyncHeadRequest{})

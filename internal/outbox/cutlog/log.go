@@ -43,7 +43,7 @@ type Log interface {
 	// WakeWaiters closes the channels of WatchHead. The node calls it periodically, so that WaitForHead can time out.
 	WakeWaiters()
 	// WaitForHead returns the first head for which isSatisfied is true. It fails once the node has been out of
-	// contact with the sequencer for router.ContactTimeout, so that the caller can try another node.
+	// contact with the sequencer for the contact timeout, so that the caller can try another node.
 	WaitForHead(ctx context.Context, isSatisfied func(*Head) bool) (*Head, error)
 	// WaitForOffset is WaitForHead for a cut that covers offset of a partition.
 	WaitForOffset(ctx context.Context, partition int, offset uint64) (*Head, error)

@@ -33,7 +33,7 @@ func (r *Remote) AddCuts(list *outboxpb.CutList) error {
 }
 
 func (r *Remote) readOlderCuts(ctx context.Context, first uint64, maxCount int) ([]*outboxpb.Cut, error) {
-	callContext, cancel := context.WithTimeout(ctx, readCutsTimeout)
+	callContext, cancel := context.WithTimeout(ctx, r.config.Router.GetTiming().Extend(readCutsTimeout, 4))
 	defer cancel()
 	request := &outboxpb.ReadCutsRequest{FirstGeneration: first, MaxCount: uint32(maxCount)}
 	list, err := router.CallOnce(r.config.Route, func(client router.Client) (*outboxpb.CutList, error) {

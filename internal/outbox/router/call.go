@@ -46,7 +46,9 @@ func Call[T any](ctx context.Context, target *Route, local func() (T, error), fo
 			}
 		}
 		// A node that is out of contact fails at once, so that the caller tries another.
-		mayRetry := hopCount < maxHopCount && time.Since(start) < LeaderTimeout && target.router.GetContactAge() <= ContactTimeout
+		profile := target.router.node.Timing
+		isInContact := target.router.GetContactAge() <= profile.GetContactTimeout()
+		mayRetry := hopCount < maxHopCount && time.Since(start) < profile.GetLeaderTimeout() && isInContact
 		err = target.ConvertError(ctx, err)
 		if apierror.GetReason(err) != apierror.NotLeader || !mayRetry || wait.Sleep(ctx, RetryInterval) != nil {
 			return result, err

@@ -23,8 +23,7 @@ import (
 const (
 	connectTimeout = 250 * time.Millisecond
 	// ProbeInterval separates the probes of a member of another set during a call to it.
-	ProbeInterval     = 250 * time.Millisecond
-	leaderLossTimeout = 500 * time.Millisecond
+	ProbeInterval = 250 * time.Millisecond
 	// probeHedgeDelay is how long the guessed member of another set is probed before the others are.
 	probeHedgeDelay = 25 * time.Millisecond
 )
@@ -79,7 +78,7 @@ func (r *Route) verifyGuess(ctx context.Context) {
 	if r.Group != nil || r.answerTime.GetAge() <= ProbeInterval {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, PeerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.router.node.Timing.GetPeerTimeout())
 	defer cancel()
 	guessed, _ := r.WatchLeader()
 	for index, member := range r.Members {
@@ -103,20 +102,20 @@ func (r *Route) BindToLeader(ctx context.Context, member string, connection *grp
 	go func() {
 		defer cancel()
 		for r.Group == nil {
-			if wait.Sleep(ctx, ProbeInterval) != nil || ProbeMember(ctx, connection) != nil {
+			if wait.Sleep(ctx, ProbeInterval) != nil || r.probeMember(ctx, connection) != nil {
 				return
 			}
 		}
-		waitForLeaderLoss(ctx, member, r.WatchLeader)
+		waitForLeaderLoss(ctx, member, r.router.node.Timing.GetPeerTimeout(), r.WatchLeader)
 	}()
 	return ctx, cancel
 }
 
 // waitForLeaderLoss returns once another member leads, or none has been known for leaderLossTimeout. A follower also forgets a leader
 // that only missed some heartbeats, as beside a large entry, and cancelling a call to it would leave the outcome unknown.
-func waitForLeaderLoss(ctx context.Context, member string, WatchLeader func() (string, <-chan struct{})) {
+func waitForLeaderLoss(ctx context.Context, member string, leaderLossTimeout time.Duration, watchLeader func() (string, <-chan struct{})) {
 	for {
-		leader, changed := WatchLeader()
+		leader, changed := watchLeader()
 		var timeout <-chan time.Time
 		if leader == "" {
 			timeout = time.After(leaderLossTimeout)
@@ -133,10 +132,14 @@ func waitForLeaderLoss(ctx context.Context, member string, WatchLeader func() (s
 	}
 }
 
-// ProbeMember returns nil if the node at connection answers a health check within PeerTimeout, whether it serves or not.
-func ProbeMember(ctx context.Context, connection *grpc.ClientConn) error {
-	ctx, cancel := context.WithTimeout(ctx, PeerTimeout)
+func (r *Route) probeMember(ctx context.Context, connection *grpc.ClientConn) error {
+	ctx, cancel := context.WithTimeout(ctx, r.router.node.Timing.GetPeerTimeout())
 	defer cancel()
+	return ProbeNode(ctx, connection)
+}
+
+// ProbeNode returns nil if the node at connection answers a health check, whether it serves or not.
+func ProbeNode(ctx context.Context, connection *grpc.ClientConn) error {
 	_, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
 	return err
 }
@@ -182,7 +185,7 @@ func (r *Route) ConnectToMember(ctx context.Context, member string) (*grpc.Clien
 	if err != nil || connection.GetState() == connectivity.Ready {
 		return connection, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.router.node.Timing.Extend(connectTimeout, 3))
 	defer cancel()
 	connection.Connect()
 	for state := connection.GetState(); state != connectivity.Ready; state = connection.GetState() {

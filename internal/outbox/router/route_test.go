@@ -9,6 +9,7 @@ import (
 )
 
 func TestForwardedCallOutlastsAShortLossOfItsLeader(t *testing.T) {
+	const leaderLossTimeout = time.Second
 	const changeInterval = leaderLossTimeout / 5
 	for name, test := range map[string]struct {
 		leaders          []string
@@ -20,7 +21,7 @@ func TestForwardedCallOutlastsAShortLossOfItsLeader(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			start := time.Now()
-			waitForLeaderLoss(t.Context(), "a", func() (string, <-chan struct{}) {
+			waitForLeaderLoss(t.Context(), "a", leaderLossTimeout, func() (string, <-chan struct{}) {
 				index, changed := int(time.Since(start)/changeInterval), make(chan struct{})
 				if index < len(test.leaders)-1 {
 					time.AfterFunc(changeInterval, func() { close(changed) })

@@ -19,17 +19,8 @@ import (
 	"github.com/bilmora/genpin/internal/timing"
 )
 
-const (
-	// LeaderTimeout is how long a call waits for a reachable leader. It covers a few elections.
-	LeaderTimeout = 3 * time.Second
-	// RetryInterval separates the attempts to reach a leader.
-	RetryInterval = 10 * time.Millisecond
-	// PeerTimeout is the silence after which a node tries another member of a set.
-	PeerTimeout = 500 * time.Millisecond
-	// ContactTimeout ends a wait on a node that cannot reach the sequencer's quorum. It outlasts
-	// an election, and leaves a producer time to resume on another node within a second.
-	ContactTimeout = 600 * time.Millisecond
-)
+// RetryInterval separates the attempts to reach a leader.
+const RetryInterval = 10 * time.Millisecond
 
 // Router has what the routes of one node share. It is safe for concurrent use.
 type Router struct {
@@ -51,15 +42,18 @@ func (r *Router) NewRoute(name string, members membership.View, firstGuess int) 
 	return route
 }
 
+// GetTiming returns the profile of the node.
+func (r *Router) GetTiming() timing.Profile { return r.node.Timing }
+
 // RecordContact notes that a linearizable read of the sequencer's head, begun at startTime, has succeeded.
 func (r *Router) RecordContact(startTime time.Time) { r.contactTime.Set(startTime) }
 
-// GetContactAge returns the age of the latest RecordContact. Above ContactTimeout, no call is repeated.
+// GetContactAge returns the age of the latest RecordContact. Above the contact timeout, no call is repeated.
 func (r *Router) GetContactAge() time.Duration { return r.contactTime.GetAge() }
 
-// CallPeers runs call for the other nodes of this node's set concurrently, and cancels it after PeerTimeout.
+// CallPeers runs call for the other nodes of this node's set concurrently, and cancels it after the peer timeout.
 func (r *Router) CallPeers(ctx context.Context, call func(context.Context, outboxpb.OutboxPeerServiceClient)) {
-	ctx, cancel := context.WithTimeout(ctx, PeerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, r.node.Timing.GetPeerTimeout())
 	defer cancel()
 	var calls sync.WaitGroup
 	for _, peer := range r.node.Members.OutboxSets[r.node.Spec.Set].ListPeerNames(r.node.Name) {

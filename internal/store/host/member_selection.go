@@ -43,7 +43,7 @@ func (s *subscriber) selectMember(ctx context.Context, current membership.Member
 }
 
 func (s *subscriber) isServing(ctx context.Context, member membership.Member) bool {
-	ctx, cancel := context.WithTimeout(ctx, healthCheckTimeout)
+	ctx, cancel := context.WithTimeout(ctx, s.host.node.Timing.Extend(healthCheckTimeout, 1))
 	defer cancel()
 	return s.host.node.WaitUntilServing(ctx, member.Name) == nil
 }

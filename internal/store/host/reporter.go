@@ -107,7 +107,7 @@ func (p *reporter) probeMember(call *progressCall, member membership.Member) {
 	if err != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(call.ctx, probeTicks*tickInterval)
+	ctx, cancel := context.WithTimeout(call.ctx, p.host.node.Timing.Extend(probeTicks*tickInterval, 1))
 	defer cancel()
 	status, err := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
 	if err == nil && status.GetGroup().GetIsLeader() && call.silentTicks.Load() > probeTicks {
