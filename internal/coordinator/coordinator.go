@@ -1,13 +1,3 @@
-// Package coordinator publishes a generation once every shard has made it durable, and raises the
-// retention floor once no lease can cover the generations below it.
-//
-// Invariants:
-//   - The published generation and the floor are Raft state and never decrease, even if the group loses its disks (resumption.go).
-//   - Only the leader announces them, and only after they are committed.
-//   - The floor passes a generation only after its successor has been committed for a whole retention
-//     window, on the monotonic clock of the member that proposes the floor.
-//
-// stateMachine, progress, freshness and publisher are pure; the other files do the I/O.
 package coordinator
 
 import (

@@ -1,7 +1,3 @@
-// Package gateway is the role that serves reads: it pins a generation, fans out to the stores and merges their answers.
-//
-// A gateway keeps nothing on disk. This package holds its I/O: the public services and the connections to other
-// nodes. Package loop and the packages that it uses are state machines.
 package gateway
 
 import (
