@@ -23,23 +23,39 @@ func (f *fixture) restoreCluster(clusterID string) {
 	require.Contains(f.t, string(output), "\n"+streamName+" ")
 }
 
-func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
-	c := startScores(t, scoresMapping)
-	config := c.processes.Config
-	c.executeSQL("INSERT INTO scores (id, score) VALUES (101, 1)")
-	c.waitForSource()
-	generation, err := c.client.CreateSourceMarker(t.Context())
-	require.NoError(t, err)
-	c.waitUntil("the generation is archived", func() bool {
-		records, err := backup.ReadClusterRecords(t.Context(), config.BackupURL, config.ClusterID)
-		require.NoError(t, err)
+// waitForArchive waits until the archive holds every event that has been saved.
+func (f *fixture) waitForArchive() {
+	config := f.processes.Config
+	generation, err := f.client.CreateSourceMarker(f.t.Context())
+	require.NoError(f.t, err)
+	f.waitUntil("the generation is archived", func() bool {
+		records, err := backup.ReadClusterRecords(f.t.Context(), config.BackupURL, config.ClusterID)
+		require.NoError(f.t, err)
 		if len(records.ArchivedHistories) == 0 {
 			return false
 		}
-		segments, err := backup.ListArchive(t.Context(), config, 0, records.ArchivedHistories[0])
-		require.NoError(t, err)
+		segments, err := backup.ListArchive(f.t.Context(), config, 0, records.ArchivedHistories[0])
+		require.NoError(f.t, err)
 		return segments.GetEnd() >= generation
 	})
+}
+
+// replaceCluster destroys the running cluster, and starts the one that restoreCluster created for clusterID.
+func (f *fixture) replaceCluster(clusterID string) {
+	config := f.processes.Config
+	for _, spec := range config.ListNodes() {
+		require.NoError(f.t, f.processes.Kill(spec.Name))
+		require.NoError(f.t, os.RemoveAll(f.processes.GetDataDirectory(spec.Name)))
+	}
+	config.ClusterID = clusterID
+	f.useCluster(clustertest.Start(f.t, config, supervisor.Options{}))
+}
+
+func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.executeSQL("INSERT INTO scores (id, score) VALUES (101, 1)")
+	c.waitForSource()
+	c.waitForArchive()
 	// The copy is taken early, so it lacks commits that the slot has released.
 	c.restoreCluster("restored")
 	c.executeSQL("DELETE FROM scores WHERE id = 101; INSERT INTO scores (id, score) VALUES (102, 2)")
@@ -49,13 +65,7 @@ func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
 	})
 	c.stop()
 	originalSlotName := c.getSlotName()
-	for _, spec := range config.ListNodes() {
-		require.NoError(t, c.processes.Kill(spec.Name))
-		require.NoError(t, os.RemoveAll(c.processes.GetDataDirectory(spec.Name)))
-	}
-
-	config.ClusterID = "restored"
-	c.useCluster(clustertest.Start(t, config, supervisor.Options{}))
+	c.replaceCluster("restored")
 	assert.Equal(t, newScore(1.0), c.readFeatures("c-101"))
 	c.startCapture(scoresMapping).waitForSource()
 	assert.Nil(t, c.readFeatures("c-101"))
@@ -67,4 +77,22 @@ func TestRestoredClusterGetsWhatItsArchiveLacked(t *testing.T) {
 		state, err := c.client.GetStream(t.Context(), streamName)
 		return err == nil && state.SourceStatus == ""
 	})
+}
+
+func TestRestoredClusterKeepsAndClearsMarks(t *testing.T) {
+	f := newFixture(t, fixtureOptions{}, scoresSQL+phonesSQL+invalidPhonesSQL)
+	mapping := "max_source_lag: 8760h\n" + phonesMapping
+	c := f.startCapture(mapping)
+	c.waitForSource()
+	f.waitForArchive()
+	f.restoreCluster("restored")
+	c.stop()
+	f.replaceCluster("restored")
+	f.requireInvalidPhones()
+
+	f.executeSQL(`DELETE FROM phones WHERE name <> 'good' AND name <> 'nan'; UPDATE phones SET price = 2`)
+	f.startCapture(mapping).waitForSource()
+	assert.Empty(t, f.listMarks())
+	assert.Equal(t, []string{"p-nan"}, listTargets(f.readWalk("c-2", "owns")))
+	assert.Equal(t, []string{"p-good", "p-nan"}, f.listDocumentIDs())
 }
