@@ -157,8 +157,8 @@ func (g *groups) listFeedPartitions() (partitions []feed.Partition) {
 	return partitions
 }
 
-// isSparedLeader reports whether this node leads the set's first partition together with a follower, which it needs for a majority.
-func (g *groups) isSparedLeader() bool {
+// isLeaderWithFollowers reports whether this node leads the set's first partition together with a follower, which it needs for a majority.
+func (g *groups) isLeaderWithFollowers() bool {
 	first := g.livePartitions[0]
 	return len(first.route.Members) > 1 && first.group.GetTermState().IsLeader
 }

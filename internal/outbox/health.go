@@ -86,7 +86,7 @@ func (m *healthMonitor) sendHeartbeats(ctx context.Context) error {
 		}
 		m.node.SetImpairment(cmp.Or(m.disk.checkOwnSpace(), blocker))
 		m.node.SetServing(isServing)
-		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorIsolation sets the flag.
+		// A partition's leader needs the sequencer's. In set 0 the partitions follow that leader, and monitorLinks sets the flag.
 		if m.groups.sequencer == nil {
 			m.groups.host.SetImpaired(m.groups.link.messageTime.GetAge() > m.node.Timing.GetPeerTimeout() || m.groups.catchUp.isCatchingUp(time.Now()))
 		}

@@ -123,7 +123,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	health.feed = feed.New(&feed.Config{
 		NodeName: n.Name, Logger: n.Logger, Layout: env.layout, Cuts: groups.cuts, Partitions: groups.listFeedPartitions(),
 		SendsControl: groups.sequencer != nil, CacheBytes: env.options.sliceCacheBytes, CacheMisses: env.metrics.cacheMisses,
-		IsCurrent: health.isCurrent, IsSparedLeader: groups.isSparedLeader, Archive: setArchive,
+		IsCurrent: health.isCurrent, IsLeaderWithFollowers: groups.isLeaderWithFollowers, Archive: setArchive,
 	})
 	streams := &streamService{groups: groups, sets: sets}
 	backfills := backfill.NewService(backfill.Config{
@@ -178,7 +178,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		tasks = append(tasks, member.commitEpochMarkers)
 	}
 	if groups.sequencer != nil {
-		tasks = append(tasks, groups.sequencer.run, groups.monitorIsolation, groups.epochClaimer.run)
+		tasks = append(tasks, groups.sequencer.run, groups.monitorLinks, groups.epochClaimer.run)
 		control.formatRaiser = newFormatRaiser(groups.sequencer)
 		tasks = append(tasks, control.formatRaiser.Run)
 	}

@@ -45,14 +45,14 @@ type PayloadRule struct {
 	RemainingBytes int
 }
 
-// Qualifies reports whether the rule can still select the payload of a row of generation created.
-func (r *PayloadRule) Qualifies(created uint64) bool {
+// CanSelectPayload reports whether the rule can still select the payload of a row of generation created.
+func (r *PayloadRule) CanSelectPayload(created uint64) bool {
 	return r.RemainingBytes > 0 && created >= r.MinCreated
 }
 
 // Take reports whether the payload of the next hit is selected, and accounts for its size.
 func (r *PayloadRule) Take(created uint64, size int) bool {
-	if !r.Qualifies(created) {
+	if !r.CanSelectPayload(created) {
 		return false
 	}
 	r.RemainingBytes -= size

@@ -61,8 +61,8 @@ type Config struct {
 	CacheMisses prometheus.Counter
 	// IsCurrent reports whether the node keeps up with the sequencer.
 	IsCurrent func() bool
-	// IsSparedLeader reports whether the node leads a partition whose followers can take its subscribers.
-	IsSparedLeader func() bool
+	// IsLeaderWithFollowers reports whether the node leads a partition whose followers can take its subscribers.
+	IsLeaderWithFollowers func() bool
 	// Archive has the generations that the logs no longer have.
 	Archive *archive.Archive
 }

@@ -108,7 +108,7 @@ func (f *Feed) buildResponse(ctx context.Context, request *genpinv1.SubscribeReq
 		return nil, sequencer.NewTrimmed(f.config.Cuts.GetHeadCut(), after+1)
 	}
 	// An initial load runs as fast as the leader's link allows, and no read waits for the subscribers.
-	if head.OpenGeneration == 0 && f.config.IsSparedLeader() {
+	if head.OpenGeneration == 0 && f.config.IsLeaderWithFollowers() {
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s leads its set during the initial load; subscribe to another node", f.config.NodeName)
 	}
 	response := &genpinv1.SubscribeResponse{

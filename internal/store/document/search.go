@@ -275,7 +275,7 @@ func (p *pendingSearch) readBodies(hits []vector.Hit, rule *vector.PayloadRule) 
 	p.engineValues = p.engineValues[:0]
 	for i := range hits {
 		hit := &hits[i]
-		if !rule.Qualifies(hit.Created) {
+		if !rule.CanSelectPayload(hit.Created) {
 			continue
 		}
 		store := p.stores[hit.ShardIndex]

@@ -17,9 +17,9 @@ import (
 
 const linkProbeInterval = 500 * time.Millisecond
 
-// monitorIsolation reports this node's fitness to lead set 0. The sequencer's leader needs its peers, the coordinators
+// monitorLinks reports this node's fitness to lead set 0. The sequencer's leader needs its peers, the coordinators
 // and every other set. The link to its peers shows a slow machine even if a coordinator runs on it.
-func (g *groups) monitorIsolation(ctx context.Context) error {
+func (g *groups) monitorLinks(ctx context.Context) error {
 	members := g.node.Members
 	linkedNodes := [][]string{members.OutboxSets[0].ListPeerNames(g.node.Name), members.Coordinators.ListNames()}
 	for _, set := range members.OutboxSets[1:] {
