@@ -1,12 +1,3 @@
-// Package outbox runs an outbox node: partitions that save transactions, the sequencer that binds
-// them to generations, and the subscriptions that deliver those to the stores.
-//
-// Invariants:
-//   - No response reveals a stream's progress before a committed cut covers it.
-//   - A refusal that depends on replicated state is sent only after a linearizable check.
-//   - A history that a coordinator or an outbox peer shows to be incomplete is not extended.
-//
-// The decisions are in the packages ingest, partition and sequencer; this package does their I/O, and feed delivers the result.
 package outbox
 
 import (
