@@ -296,7 +296,7 @@ func TestUndeclaredNamesAreRefusedFromTheirGenerationOn(t *testing.T) {
 	f.requireRead(newFullRequest())
 	for field, request := range map[string]*genpinv1.GetContextRequest{
 		"walk.edge_types":        parseRequest(`{"walk": {"start_node_id": "ann", "edge_types": ["has", "cover"]}}`),
-		"documents.filters.name": parseRequest(`{"documents": {"vector": [1, 0], "filters": [{"name": "modle", "values": ["1"]}]}}`),
+		"documents.filters.name": parseRequest(`{"documents": {"vector": [1, 0], "filters": [{"name": "models", "values": ["1"]}]}}`),
 	} {
 		_, err := f.read(request)
 		requireError(t, err, apierror.InvalidArgument, apierror.KeyField, field)

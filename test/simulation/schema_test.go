@@ -99,8 +99,8 @@ func TestGroupIsReadableWhenExtendSchemaReturns(t *testing.T) {
 			extended <- err
 		}()
 		select {
-		case <-extended:
-			s.T.Fatal("ExtendSchema has returned before the publication of its change")
+		case err := <-extended:
+			s.T.Fatalf("ExtendSchema has returned %v before the publication of its change", err)
 		case <-time.After(500 * time.Millisecond):
 		}
 		s.Resume("document")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -73,6 +74,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 
 		installBinary(t, installedBinary, clustertest.GetBinary(t))
 		u.upgradeNodes()
+		u.checkDowngradeWithEmptyDirectory(installedBinary)
 		u.checkUpgradeWaitsForLastNode()
 		u.upgradeNode(step.Supervisor.Config.FindNode(lastNodeName))
 		waitForFormatVersion(t, step.Supervisor, format.Current)
@@ -109,8 +111,18 @@ func (u *upgrade) upgradeNode(spec *cluster.Node) {
 	processes := u.step.Supervisor
 	logLength := len(u.readLog(spec.Name))
 	require.NoError(u.t, processes.Stop(spec.Name))
-	require.NoError(u.t, processes.Start(spec.Name))
-	require.NoError(u.t, processes.WaitUntilServing(u.ctx, spec.Name))
+	u.startNode(spec)
+	if spec.Role == cluster.RoleStore {
+		log := u.readLog(spec.Name)[logLength:]
+		require.Regexp(u.t, `msg="loaded data".* generation=[1-9]`, log, "the stored data must open")
+		require.NotContains(u.t, log, "corrupt")
+	}
+}
+
+// startNode returns once the cluster can spare the node's peers.
+func (u *upgrade) startNode(spec *cluster.Node) {
+	require.NoError(u.t, u.step.Supervisor.Start(spec.Name))
+	require.NoError(u.t, u.step.Supervisor.WaitUntilServing(u.ctx, spec.Name))
 	u.waitForPublication()
 	if spec.Role != cluster.RoleStore {
 		return
@@ -120,9 +132,21 @@ func (u *upgrade) upgradeNode(spec *cluster.Node) {
 			return replica.IsConnected && replica.IsInSync && replica.Report.Identity.Node == spec.Name
 		})
 	})
-	log := u.readLog(spec.Name)[logLength:]
-	require.Regexp(u.t, `msg="loaded data".* generation=[1-9]`, log, "the stored data must open")
-	require.NotContains(u.t, log, "corrupt")
+}
+
+// checkDowngradeWithEmptyDirectory takes one node of each role with a directory back to the release, which must rebuild
+// it from upgraded peers. It then upgrades that node again.
+func (u *upgrade) checkDowngradeWithEmptyDirectory(installedBinary string) {
+	processes := u.step.Supervisor
+	for _, name := range []string{"outbox-0", "coordinator-0", "document-0-0"} {
+		spec := processes.Config.FindNode(name)
+		require.NoError(u.t, processes.Stop(name))
+		require.NoError(u.t, os.RemoveAll(processes.GetDataDirectory(name)))
+		installBinary(u.t, installedBinary, u.release.binary)
+		u.startNode(spec)
+		installBinary(u.t, installedBinary, clustertest.GetBinary(u.t))
+		u.upgradeNode(spec)
+	}
 }
 
 // checkUpgradeWaitsForLastNode checks that the last node blocks the raise while it runs, and while it is down.
