@@ -13,9 +13,8 @@ import (
 
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outboxpb"
-
-	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -23,98 +22,101 @@ const (
 	requestTimeout = 30 * time.Second
 	// Socket and file buffers can hide all progress of a write, so its timeout also allows for its size at minWriteBytesPerSecond.
 	minWriteBytesPerSecond = 128 << 10
-	// maxRemovedCount bounds the segments that one call removes, so that it ends within requestTimeout.
+	// maxRemovedCount bounds the segments that one call removes, so that the backups are listed again between calls.
 	maxRemovedCount = 128
 	// cachedSegmentCount segments stay in memory until the next listing, for subscribers that are near each other.
 	cachedSegmentCount = 4
 )
 
-// Archive is one node's access to the archive of its set. All calls must name the same history.
+// HeadGetter returns the newest generation that a node knows, and its lineage.
+type HeadGetter func() (generation uint64, path lineage.Lineage)
+
+// Archive is one node's access to the archive of its set. It is safe for concurrent use. All calls must name the same history.
+//
+// It shows only the segments that end with the node's head or an ancestor of that. The others are either still unknown
+// to the node, or late uploads from disks that a rollback has discarded.
 type Archive struct {
-	// lifetime ends the reads, and closes the repository.
+	// lifetime ends the calls, and closes history.
 	lifetime context.Context
 	config   *cluster.Config
 	set      int
+	getHead  HeadGetter
 	// idleTimeout is requestTimeout, except in tests.
 	idleTimeout time.Duration
 	loads       singleflight.Group
-	// confirmedTrim is the result of the latest ConfirmTrimGeneration, or nil.
-	confirmedTrim    atomic.Pointer[uint64]
-	backupGeneration atomic.Uint64
+	// history is nil until it was opened.
+	history atomic.Pointer[backup.History]
+	// backups is the result of the latest ConfirmTrimGeneration, or nil.
+	backups atomic.Pointer[backupSummary]
 	// removalLimit is the result of the latest findRemovalLimit, or nil.
 	removalLimit atomic.Pointer[removalLimit]
 
-	// openMutex guards repository, which is nil until it was opened.
-	openMutex  wait.Mutex
-	repository *backup.SegmentRepository
-
-	mutex    sync.Mutex
+	mutex sync.Mutex
+	// segments is the latest listing and what this node has written since, whatever their lineage.
 	segments backup.Segments
 	cache    []*outboxpb.ArchiveSegment
 }
 
 // New returns the archive of an outbox set. It does no I/O.
-func New(lifetime context.Context, config *cluster.Config, set int) *Archive {
-	return &Archive{lifetime: lifetime, config: config, set: set, idleTimeout: requestTimeout}
+func New(lifetime context.Context, config *cluster.Config, set int, getHead HeadGetter) *Archive {
+	return &Archive{lifetime: lifetime, config: config, set: set, getHead: getHead, idleTimeout: requestTimeout}
 }
 
-// callRepository calls request with a timeout.
-func (a *Archive) callRepository(historyID uint64, request func(context.Context, *backup.SegmentRepository) error) error {
+// CallHistory calls request with the backup location, and cancels it once it makes no progress.
+func (a *Archive) CallHistory(historyID uint64, request func(context.Context, *backup.History) error) error {
 	return a.callWithIdleTimeout(historyID, a.idleTimeout, request)
 }
 
-// callWithIdleTimeout cancels request once it has transferred nothing for timeout.
-func (a *Archive) callWithIdleTimeout(historyID uint64, timeout time.Duration, request func(context.Context, *backup.SegmentRepository) error) error {
+func (a *Archive) callWithIdleTimeout(historyID uint64, timeout time.Duration, request func(context.Context, *backup.History) error) error {
 	return backup.RunWithIdleTimeout(a.lifetime, timeout, func(ctx context.Context) error {
-		repository, err := a.openRepository(ctx, historyID)
+		history, err := a.openHistory(ctx, historyID)
 		if err != nil {
 			return err
 		}
-		return request(ctx, repository)
+		return request(ctx, history)
 	})
 }
 
-func (a *Archive) openRepository(ctx context.Context, historyID uint64) (*backup.SegmentRepository, error) {
-	a.openMutex.Lock()
-	defer a.openMutex.Unlock()
-	if a.repository == nil {
-		repository, err := backup.OpenSegments(ctx, a.config.BackupURL, a.config.ClusterID, a.set, historyID)
-		if err != nil {
-			return nil, err
-		}
-		a.repository = repository
-		context.AfterFunc(a.lifetime, func() { _ = repository.Close() })
+func (a *Archive) openHistory(ctx context.Context, historyID uint64) (*backup.History, error) {
+	if history := a.history.Load(); history != nil {
+		return history, nil
 	}
-	return a.repository, nil
+	history, err := backup.OpenHistory(ctx, a.config.BackupURL, a.config.ClusterID, historyID)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(a.lifetime, func() { _ = history.Close() })
+	a.history.CompareAndSwap(nil, history)
+	return history, nil
 }
 
 // GetSegments returns the segments of the latest listing, and those that this node has written since.
 func (a *Archive) GetSegments() backup.Segments {
+	head, path := a.getHead()
+	return slices.DeleteFunc(a.getAllSegments().DropSkipped(path), func(key backup.Segment) bool { return key.Through > head })
+}
+
+func (a *Archive) getAllSegments() backup.Segments {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.segments
 }
 
-// PinDirectory calls backup.SegmentRepository.PinDirectory.
-func (a *Archive) PinDirectory(historyID uint64) (hasChanged bool, err error) {
-	err = a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		hasChanged, err = repository.PinDirectory(ctx)
-		return err
-	})
-	return hasChanged, err
+// CheckHeadIsCurrent returns an error if the latest listing has a generation above the head. The node is then behind,
+// or has old disks, and must not change the archive.
+func (a *Archive) CheckHeadIsCurrent() error {
+	end := a.getAllSegments().GetEnd()
+	if head, _ := a.getHead(); end > head {
+		return fmt.Errorf("the archive has generation %d, but the head of this node is generation %d", end, head)
+	}
+	return nil
 }
 
-// GetDirectoryPin returns what PinDirectory has recorded last. A call of PinDirectory must have succeeded.
-func (a *Archive) GetDirectoryPin() *backup.DirectoryPin {
-	a.openMutex.Lock()
-	defer a.openMutex.Unlock()
-	return a.repository.GetDirectoryPin()
-}
-
-// RefreshSegments lists the archive again, and returns the listing.
-func (a *Archive) RefreshSegments(historyID uint64) (segments backup.Segments, err error) {
-	err = a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		if segments, err = repository.ListSegments(ctx); err != nil {
+// RefreshSegments lists the archive again.
+func (a *Archive) RefreshSegments(historyID uint64) error {
+	return a.CallHistory(historyID, func(ctx context.Context, history *backup.History) error {
+		segments, err := history.GetArchive(a.set).ListSegments(ctx)
+		if err != nil {
 			return fmt.Errorf("list the archive: %w", err)
 		}
 		a.mutex.Lock()
@@ -123,29 +125,13 @@ func (a *Archive) RefreshSegments(historyID uint64) (segments backup.Segments, e
 		a.cache = nil
 		return nil
 	})
-	return segments, err
-}
-
-// ReadNewestCut returns the last cut of the newest of segments that is not damaged, or nil. It bypasses the cache, which
-// may be of another directory.
-func (a *Archive) ReadNewestCut(historyID uint64, segments backup.Segments) (*outboxpb.Cut, error) {
-	for _, key := range slices.Backward(segments) {
-		segment, err := a.readSegment(historyID, key)
-		if err == nil {
-			return GetLastCut(segment), nil
-		}
-		if !errors.Is(err, ErrDamaged) {
-			return nil, err
-		}
-	}
-	return nil, nil
 }
 
 // AddSegment stores segment durably.
 func (a *Archive) AddSegment(segment *EncodedSegment) error {
 	timeout := a.idleTimeout + time.Duration(len(segment.data)/minWriteBytesPerSecond)*time.Second
-	return a.callWithIdleTimeout(segment.historyID, timeout, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		if err := repository.WriteSegment(ctx, segment.Key, segment.data); err != nil {
+	return a.callWithIdleTimeout(segment.historyID, timeout, func(ctx context.Context, history *backup.History) error {
+		if err := history.GetArchive(a.set).WriteSegment(ctx, segment.Key, segment.data); err != nil {
 			return fmt.Errorf("write %v: %w", segment.Key, err)
 		}
 		a.mutex.Lock()
@@ -155,50 +141,49 @@ func (a *Archive) AddSegment(segment *EncodedSegment) error {
 	})
 }
 
-// removalLimit says that the streams of generation, and of all later ones, need no segment that ends before oldestRequired
-// in the directory of pin.
+// removalLimit says that the streams of generation, and of all later ones, need no segment that ends before oldestRequired.
 type removalLimit struct {
-	pin                        *backup.DirectoryPin
 	generation, oldestRequired uint64
 }
 
 // findRemovalLimit returns the oldestRequired of generation. It reads no segment that ends before the generation of the previous call.
-func (a *Archive) findRemovalLimit(pin *backup.DirectoryPin, historyID, generation uint64) (uint64, error) {
+func (a *Archive) findRemovalLimit(historyID, generation uint64) (uint64, error) {
 	var previous removalLimit
-	if stored := a.removalLimit.Load(); stored != nil && stored.pin == pin && stored.generation <= generation {
+	if stored := a.removalLimit.Load(); stored != nil && stored.generation <= generation {
 		previous = *stored
 	}
 	if previous.generation == generation {
 		return previous.oldestRequired, nil
 	}
-	segments := slices.DeleteFunc(slices.Clone(a.GetSegments()), func(key backup.Segment) bool { return key.Through < previous.generation })
+	segments := slices.DeleteFunc(a.GetSegments(), func(key backup.Segment) bool { return key.Through < previous.generation })
 	_, oldestRequired, err := CollectStreams(segments, generation, func(key backup.Segment) (*outboxpb.ArchiveSegment, error) {
 		return a.readSegment(historyID, key)
 	})
-	if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrTermMismatch) {
+	if err != nil && !errors.Is(err, ErrDamaged) {
 		return 0, err
 	}
 	// Damage postpones the removal until a later generation has a table above it.
 	if err != nil || oldestRequired < previous.generation {
 		oldestRequired = previous.oldestRequired
 	}
-	a.removalLimit.Store(&removalLimit{pin, generation, oldestRequired})
+	a.removalLimit.Store(&removalLimit{generation, oldestRequired})
 	return oldestRequired, nil
 }
 
 // RemoveSegments removes some of the segments that end before generation, and that its streams do not need. GetSegments has
-// them until the next listing. Unless pin is nil, it removes only from the directory of pin.
-func (a *Archive) RemoveSegments(pin *backup.DirectoryPin, historyID, generation uint64) error {
-	limit, err := a.findRemovalLimit(pin, historyID, generation)
+// them until the next listing.
+func (a *Archive) RemoveSegments(historyID, generation uint64) error {
+	limit, err := a.findRemovalLimit(historyID, generation)
 	if segments := a.GetSegments(); err != nil || len(segments) == 0 || segments[0].Through >= limit {
 		return err
 	}
-	return a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		return repository.RemoveSegments(ctx, pin, limit, maxRemovedCount)
+	return a.CallHistory(historyID, func(ctx context.Context, history *backup.History) error {
+		return history.GetArchive(a.set).RemoveSegments(ctx, limit, maxRemovedCount)
 	})
 }
 
-// LoadSegment returns a segment that holds generation. Callers must not modify it. The read outlasts ctx, so a subscriber
+// LoadSegment returns a segment that holds generation, or the next one if that number is skipped.
+// Callers must not modify it. The read outlasts ctx, so a subscriber
 // that gives up and returns finds the result.
 func (a *Archive) LoadSegment(ctx context.Context, historyID, generation uint64) (*outboxpb.ArchiveSegment, error) {
 	if segment := a.findCachedSegment(generation); segment != nil {
@@ -206,7 +191,7 @@ func (a *Archive) LoadSegment(ctx context.Context, historyID, generation uint64)
 	}
 	chain := a.GetSegments().FindChain(generation - 1)
 	if len(chain) == 0 {
-		if _, err := a.shareCall(ctx, "list", func() (any, error) { return a.RefreshSegments(historyID) }); err != nil {
+		if _, err := a.shareCall(ctx, "list", func() (any, error) { return nil, a.RefreshSegments(historyID) }); err != nil {
 			return nil, err
 		}
 		chain = a.GetSegments().FindChain(generation - 1)
@@ -243,8 +228,8 @@ func (a *Archive) findCachedSegment(generation uint64) *outboxpb.ArchiveSegment 
 }
 
 func (a *Archive) readSegment(historyID uint64, key backup.Segment) (segment *outboxpb.ArchiveSegment, err error) {
-	err = a.callRepository(historyID, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		segment, err = ReadSegment(ctx, repository, a.set, historyID, key)
+	err = a.CallHistory(historyID, func(ctx context.Context, history *backup.History) error {
+		segment, err = ReadSegment(ctx, history.GetArchive(a.set), a.set, historyID, key)
 		return err
 	})
 	return segment, err

@@ -17,8 +17,8 @@ func (a *Archive) StoreBackfillNames(head *outboxpb.Cut, ended outboxpb.EndedNam
 	if generation == 0 {
 		return nil
 	}
-	return a.callRepository(head.HistoryId, func(ctx context.Context, repository *backup.SegmentRepository) error {
-		return repository.StoreBackfillNames(ctx, generation, func() ([]byte, error) {
+	return a.CallHistory(head.HistoryId, func(ctx context.Context, history *backup.History) error {
+		return history.GetArchive(a.set).StoreBackfillNames(ctx, generation, func() ([]byte, error) {
 			names := outboxpb.MergeNames(ended, outboxpb.ListUsedNames(head))
 			return encodeObject(backfillNamesMagic, &outboxpb.BackfillNames{Hashes: names})
 		})

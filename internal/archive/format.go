@@ -94,8 +94,10 @@ type EncodedSegment struct {
 	Key backup.Segment
 	// DecodedBytes is the size before compression.
 	DecodedBytes int
-	historyID    uint64
-	data         []byte
+	// HasTable is set if the segment has the stream table.
+	HasTable  bool
+	historyID uint64
+	data      []byte
 }
 
 // EncodeSegment compresses segment.
@@ -105,7 +107,10 @@ func EncodeSegment(segment *outboxpb.ArchiveSegment) (*EncodedSegment, error) {
 		magic = incrementalMagic
 	}
 	data, err := encodeObject(magic, segment)
-	return &EncodedSegment{Key: IdentifySegment(segment), DecodedBytes: segment.SizeVT(), historyID: GetLastCut(segment).GetHistoryId(), data: data}, err
+	return &EncodedSegment{
+		Key: IdentifySegment(segment), DecodedBytes: segment.SizeVT(), HasTable: len(segment.Partitions) > 0,
+		historyID: GetLastCut(segment).GetHistoryId(), data: data,
+	}, err
 }
 
 // WriteSegment stores segment durably and returns its key.

@@ -20,6 +20,9 @@ func TestListingTimesOutOnlyWithoutProgress(t *testing.T) {
 	var requestCount atomic.Int64
 	// The server sends pages for longer than idleTimeout, and then never answers.
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if isMarkerRequest := !request.URL.Query().Has("list-type"); isMarkerRequest {
+			return
+		}
 		page := requestCount.Add(1)
 		if page > pageCount {
 			<-request.Context().Done()
@@ -35,10 +38,10 @@ func TestListingTimesOutOnlyWithoutProgress(t *testing.T) {
 	query := bucket.Query()
 	query.Set("endpoint", server.URL)
 	bucket.RawQuery = query.Encode()
-	a := New(t.Context(), &cluster.Config{ClusterID: "test", BackupURL: bucket.String()}, 0)
+	a := New(t.Context(), &cluster.Config{ClusterID: "test", BackupURL: bucket.String()}, 0, getMaxHead)
 	a.idleTimeout = 3 * time.Second
 
-	_, err = a.RefreshSegments(1)
+	err = a.RefreshSegments(1)
 	require.ErrorContains(t, err, "no progress")
 	require.Greater(t, requestCount.Load(), int64(pageCount))
 }

@@ -1,8 +1,6 @@
 package archive
 
 import (
-	"errors"
-	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -19,9 +17,6 @@ const (
 	// A larger one is repeated once the generations since the previous one have tableIntervalFactor times its size.
 	tableIntervalFactor = 8
 )
-
-// ErrTermMismatch reports consecutive segments of two histories.
-var ErrTermMismatch = errors.New("the archive has two histories")
 
 // TableSchedule decides which of one writer's segments have the stream table. It is a pure state machine. The zero value is
 // that of a writer which has written nothing.
@@ -63,7 +58,6 @@ func CollectStreams(segments backup.Segments, generation uint64, read func(backu
 ) (streams []*outboxpb.PartitionStreams, oldestRequired uint64, _ error) {
 	// joined has the generations in descending order, without their mutations.
 	joined := &outboxpb.ArchiveSegment{}
-	var expectedTerm uint64
 	for {
 		key, isFound := findLongestSegment(segments, generation)
 		if !isFound {
@@ -74,10 +68,6 @@ func CollectStreams(segments backup.Segments, generation uint64, read func(backu
 			return nil, generation, err
 		}
 		segment := TruncateSegment(whole, generation)
-		if term := GetLastCut(segment).GetTerm(); term != 0 && expectedTerm != 0 && term != expectedTerm {
-			return nil, generation, fmt.Errorf("%w: generation %d is of term %d in %v of outbox set %d, and of term %d in the next segment",
-				ErrTermMismatch, generation, term, key, segment.Set, expectedTerm)
-		}
 		for _, archived := range slices.Backward(segment.Generations) {
 			if len(joined.Generations) == 0 || len(archived.StreamChanges) > 0 {
 				// A clone does not retain the buffer of the segment.
@@ -91,7 +81,6 @@ func CollectStreams(segments backup.Segments, generation uint64, read func(backu
 			return ComputeFinalStreams(joined), generation, nil
 		}
 		generation = key.After
-		expectedTerm = whole.AfterTerm
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/backup"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
@@ -16,11 +15,11 @@ const testHistoryID = 1
 
 // newSegment returns a segment without a table, in which each generation has the entry that creates the stream of its number.
 func newSegment(after, through uint64) *outboxpb.ArchiveSegment {
-	segment := &outboxpb.ArchiveSegment{AfterGeneration: after, AfterTerm: 1}
+	segment := &outboxpb.ArchiveSegment{AfterGeneration: after}
 	for generation := after + 1; generation <= through; generation++ {
 		record := newRecord(generation)
 		segment.Generations = append(segment.Generations, &outboxpb.ArchivedGeneration{
-			Cut:           &outboxpb.Cut{HistoryId: testHistoryID, Generation: generation, Term: 1, Offsets: []uint64{generation}},
+			Cut:           &outboxpb.Cut{HistoryId: testHistoryID, Generation: generation, Offsets: []uint64{generation}},
 			StreamChanges: []*outboxpb.StreamChange{{Offset: generation, Name: record.Name, Record: record}},
 		})
 	}
@@ -43,7 +42,7 @@ func addTable(segment *outboxpb.ArchiveSegment, offset uint64) *outboxpb.Archive
 
 func TestTrimmingKeepsTheStreamsOfEveryLaterGeneration(t *testing.T) {
 	const end = 16
-	a := New(t.Context(), &cluster.Config{ClusterID: "test", BackupURL: "file://" + t.TempDir()}, 0)
+	a := newMarkedArchive(t, "file://"+t.TempDir())
 	for _, segment := range []*outboxpb.ArchiveSegment{
 		addTable(newSegment(0, 2), 0), newSegment(2, 4), addTable(newSegment(4, 6), 4),
 		// Two writers overlap, and the second one's table is ahead of its generations.
@@ -56,9 +55,9 @@ func TestTrimmingKeepsTheStreamsOfEveryLaterGeneration(t *testing.T) {
 	}
 	read := func(key backup.Segment) (*outboxpb.ArchiveSegment, error) { return a.readSegment(testHistoryID, key) }
 	for trimGeneration := uint64(1); trimGeneration <= end; trimGeneration++ {
-		require.NoError(t, a.RemoveSegments(nil, testHistoryID, trimGeneration))
-		segments, err := a.RefreshSegments(testHistoryID)
-		require.NoError(t, err)
+		require.NoError(t, a.RemoveSegments(testHistoryID, trimGeneration))
+		require.NoError(t, a.RefreshSegments(testHistoryID))
+		segments := a.GetSegments()
 		for generation := trimGeneration; generation <= end; generation++ {
 			streams, _, err := CollectStreams(segments, generation, read)
 			require.NoError(t, err)
@@ -70,7 +69,7 @@ func TestTrimmingKeepsTheStreamsOfEveryLaterGeneration(t *testing.T) {
 	require.Len(t, a.GetSegments(), 2)
 }
 
-func TestStreamsAreNotCollectedAcrossAGapOrAnotherHistory(t *testing.T) {
+func TestStreamsAreNotCollectedAcrossAGap(t *testing.T) {
 	stored := map[backup.Segment]*outboxpb.ArchiveSegment{}
 	var segments backup.Segments
 	for _, segment := range []*outboxpb.ArchiveSegment{addTable(newSegment(0, 2), 0), newSegment(2, 4), newSegment(4, 6)} {
@@ -83,10 +82,6 @@ func TestStreamsAreNotCollectedAcrossAGapOrAnotherHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, streams)
 	require.EqualValues(t, 4, oldestRequired)
-
-	stored[segments[2]].AfterTerm = 2
-	_, _, err = CollectStreams(segments, 6, read)
-	require.ErrorIs(t, err, ErrTermMismatch)
 }
 
 func TestTableSchedule(t *testing.T) {

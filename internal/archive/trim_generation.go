@@ -1,9 +1,9 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"sync"
 
@@ -13,50 +13,78 @@ import (
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
-// The trim generation of a cut rests on the reports of the store hosts, and a host that lacks its mount of the backup location
-// reports backups that only it has. So each outbox node trims only below the backups that it has listed itself. The archive
-// in every node's location then reaches back to the backups in that location.
+// The trim generation of a cut rests on the reports of the store hosts, and the backups that they report may have been
+// deleted since, or lost with the location. So each outbox node trims only below the backups that it has listed itself.
 
-// ConfirmTrimGeneration lists the backups and lowers the trim generation of head to the oldest one that is retained, or to 0 if a
-// shard has none. It returns an error if a listing fails, which changes nothing, or if a shard's newest backup is below that of head.
-// If that of head is 0, it lists only if needsBackupGeneration is true.
-func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut, needsBackupGeneration bool) (isListed bool, failure error) {
-	confirmed := head.TrimGeneration
-	var backupGeneration uint64 = math.MaxUint64
-	segments := a.GetSegments()
-	findArchivedGeneration := sync.OnceValues(func() (archived uint64, err error) {
-		err = backup.RunWithIdleTimeout(a.lifetime, a.idleTimeout, func(ctx context.Context) error {
-			archived, err = backup.FindArchivedGeneration(ctx, a.config, head.HistoryId)
+// backupSummary is what one listing of all shards' backups has shown.
+type backupSummary struct {
+	// trimGeneration is the oldest backup that a restore may need, and at most the trim generation of the head.
+	trimGeneration uint64
+	// newestGeneration is the oldest of the shards' newest backups, among the shards that have one, or 0.
+	newestGeneration uint64
+	// missingErr names a shard that lacks the backups which its host has reported, or is nil.
+	missingErr error
+}
+
+// ConfirmTrimGeneration lists the backups and lowers the trim generation of head to the oldest one that is retained, or
+// to 0 if a shard has none. A listing that fails changes nothing.
+func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) error {
+	return a.CallHistory(head.HistoryId, func(ctx context.Context, history *backup.History) error {
+		summary, err := a.summarizeBackups(ctx, history, head.TrimGeneration)
+		if err == nil {
+			a.backups.Store(summary)
+		}
+		return err
+	})
+}
+
+// MarkIfBackupsAreCurrent writes the marker if the location has a backup of head's history, and for every shard those that
+// its host has reported. They are the only record that the first release keeps of a history.
+func (a *Archive) MarkIfBackupsAreCurrent(head *outboxpb.Cut) error {
+	return a.CallHistory(head.HistoryId, func(ctx context.Context, history *backup.History) error {
+		summary, err := a.summarizeBackups(ctx, history.IgnoreMarker(), head.TrimGeneration)
+		if err != nil {
 			return err
-		})
-		return archived, err
+		}
+		if areCurrent := summary.newestGeneration > 0 && summary.missingErr == nil; !areCurrent {
+			return nil
+		}
+		return history.WriteMarker(ctx)
+	})
+}
+
+func (a *Archive) summarizeBackups(ctx context.Context, history *backup.History, headTrimGeneration uint64) (*backupSummary, error) {
+	summary := &backupSummary{trimGeneration: headTrimGeneration}
+	_, path := a.getHead()
+	segments := a.GetSegments()
+	findArchivedGeneration := sync.OnceValues(func() (uint64, error) {
+		return history.FindArchivedGeneration(ctx, len(a.config.Outbox.Sets), path)
 	})
 	for index, kind := range cluster.StoreKinds {
-		for shard := 0; shard < a.config.GetStore(kind).ShardCount && (head.TrimGeneration > 0 || needsBackupGeneration); shard++ {
-			identity := &genpinv1.ShardIdentity{ClusterId: a.config.ClusterID, Store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index), Shard: uint32(shard)}
-			backups, err := a.listBackups(identity, head.HistoryId)
+		for shard := range a.config.GetStore(kind).ShardCount {
+			identity := &genpinv1.ShardIdentity{Store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index), Shard: uint32(shard)}
+			backups, err := history.GetBackups(identity).ListBackups(ctx)
 			if err != nil {
-				return false, err
+				return nil, err
 			}
+			backups = backup.DropSkipped(backups, path)
 			required, err := findRequiredGeneration(backups, segments, findArchivedGeneration)
 			if err != nil {
-				return false, err
+				return nil, err
 			}
-			confirmed = min(confirmed, required)
+			summary.trimGeneration = min(summary.trimGeneration, required)
+			var newest uint64
 			if len(backups) > 0 {
-				backupGeneration = min(backupGeneration, backups[0].Generation)
+				newest = backups[0].Generation
+				summary.newestGeneration = min(cmp.Or(summary.newestGeneration, newest), newest)
 			}
-			if head.TrimGeneration > 0 && (len(backups) == 0 || backups[0].Generation < head.TrimGeneration) {
-				failure = fmt.Errorf("backup_url has no backup of %s store shard %d at or above generation %d, which its host reports; "+
-					"check that all nodes reach one location", kind, shard, head.TrimGeneration)
+			if newest < headTrimGeneration {
+				summary.missingErr = fmt.Errorf("backup_url has no backup of %s store shard %d at or above generation %d, "+
+					"which its host has reported; it was deleted, or is in another location", kind, shard, headTrimGeneration)
 			}
 		}
 	}
-	if backupGeneration != math.MaxUint64 {
-		a.backupGeneration.Store(backupGeneration)
-	}
-	a.confirmedTrim.Store(&confirmed)
-	return true, failure
+	return summary, nil
 }
 
 // findRequiredGeneration returns the generation from which a restore of the shard with backups may need segments. That is the
@@ -81,35 +109,42 @@ func findRequiredGeneration(backups []backup.Backup, segments backup.Segments, f
 	return required, nil
 }
 
-// GetConfirmedTrimGeneration returns the generation through which this node may discard, which is 0 until it has listed the backups.
-func (a *Archive) GetConfirmedTrimGeneration() uint64 {
-	if confirmed := a.confirmedTrim.Load(); confirmed != nil {
-		return *confirmed
+func (a *Archive) getBackupSummary() backupSummary {
+	if summary := a.backups.Load(); summary != nil {
+		return *summary
 	}
-	return 0
+	return backupSummary{}
 }
 
+// GetConfirmedTrimGeneration returns the generation through which this node may discard, which is 0 until it has listed the backups.
+func (a *Archive) GetConfirmedTrimGeneration() uint64 { return a.getBackupSummary().trimGeneration }
+
 // GetBackupGeneration returns the oldest of the shards' newest backups that ConfirmTrimGeneration has listed, or 0.
-func (a *Archive) GetBackupGeneration() uint64 { return a.backupGeneration.Load() }
+func (a *Archive) GetBackupGeneration() uint64 { return a.getBackupSummary().newestGeneration }
+
+// CheckBackups returns an error if ConfirmTrimGeneration has found a shard without the backups that its host has reported.
+func (a *Archive) CheckBackups() error { return a.getBackupSummary().missingErr }
 
 // GetTrimGeneration returns the generation after which this node archives and delivers. That is the confirmed one, or that of
 // head until the node has listed the backups. head may be nil.
 func (a *Archive) GetTrimGeneration(head *outboxpb.Cut) uint64 {
-	if confirmed := a.confirmedTrim.Load(); confirmed != nil {
-		return *confirmed
+	if summary := a.backups.Load(); summary != nil {
+		return summary.trimGeneration
 	}
 	return head.GetTrimGeneration()
 }
 
-func (a *Archive) listBackups(shard *genpinv1.ShardIdentity, historyID uint64) (backups []backup.Backup, err error) {
-	err = backup.RunWithIdleTimeout(a.lifetime, a.idleTimeout, func(ctx context.Context) error {
-		repository, err := backup.Open(ctx, a.config.BackupURL, shard, historyID)
-		if err != nil {
-			return err
-		}
-		defer repository.Close()
-		backups, err = repository.ListBackups(ctx)
-		return err
-	})
-	return backups, err
+// GetRestorableGeneration returns the newest generation that the archive reaches from the shards' backups without a gap.
+// head may be nil.
+func (a *Archive) GetRestorableGeneration(head *outboxpb.Cut) uint64 {
+	return a.getBackupSummary().findRestorableGeneration(a.GetSegments(), head.GetTrimGeneration())
+}
+
+// findRestorableGeneration ignores missing segments before headTrimGeneration, because the writer may have removed them
+// since the listing of s. It does not if backups are missing, because a restore would then need those segments.
+func (s backupSummary) findRestorableGeneration(segments backup.Segments, headTrimGeneration uint64) uint64 {
+	if s.missingErr != nil {
+		return segments.FindGaplessEnd(s.trimGeneration)
+	}
+	return segments.FindGaplessEnd(max(s.trimGeneration, headTrimGeneration))
 }

@@ -1,12 +1,18 @@
 package archive
 
 import (
+	"errors"
+	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 func TestArchiveIsKeptForTheBackupThatARestoreNeeds(t *testing.T) {
@@ -41,4 +47,34 @@ func TestMissingArchiveRequiresNoFurtherBackup(t *testing.T) {
 	required, err := findRequiredGeneration(backups, nil, func() (uint64, error) { return math.MaxUint64, nil })
 	require.NoError(t, err)
 	require.EqualValues(t, 20, required)
+}
+
+func TestRestorableGenerationIgnoresRemovalByAnotherNodeUnlessBackupsAreMissing(t *testing.T) {
+	segments := backup.Segments{{After: 20, Through: 30}, {After: 30, Through: 40}, {After: 50, Through: 60}}
+	for _, trimGeneration := range []uint64{0, 10, 25} {
+		require.EqualValues(t, 40, backupSummary{trimGeneration: trimGeneration}.findRestorableGeneration(segments, 25), trimGeneration)
+	}
+	require.Zero(t, backupSummary{missingErr: errors.New("no backup")}.findRestorableGeneration(segments, 25))
+}
+
+func TestOnlyCurrentBackupsStandForTheMarker(t *testing.T) {
+	directory := t.TempDir()
+	config := &cluster.Config{ClusterID: "test", BackupURL: "file://" + directory}
+	config.Stores.Graph.ShardCount = 2
+	a := New(t.Context(), config, 0, getMaxHead)
+	writeBackup := func(shard int, generation uint64) {
+		name := filepath.Join(directory, fmt.Sprintf("test/graph-%d/%016x/%020d-0", shard, testHistoryID, generation))
+		require.NoError(t, os.MkdirAll(filepath.Dir(name), 0o700))
+		require.NoError(t, errors.Join(os.WriteFile(name+".checkpoint", nil, 0o600), os.WriteFile(name+".verified", nil, 0o600)))
+	}
+	tryToMark := func(trimGeneration uint64) error {
+		require.NoError(t, a.MarkIfBackupsAreCurrent(&outboxpb.Cut{HistoryId: testHistoryID, TrimGeneration: trimGeneration}))
+		return a.RefreshSegments(testHistoryID)
+	}
+	require.ErrorIs(t, tryToMark(0), backup.ErrUnmarked)
+	writeBackup(0, 10)
+	writeBackup(1, 9)
+	require.ErrorIs(t, tryToMark(10), backup.ErrUnmarked)
+	writeBackup(1, 10)
+	require.NoError(t, tryToMark(10))
 }

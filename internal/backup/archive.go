@@ -67,6 +67,16 @@ func (s Segments) FindChain(generation uint64) Segments {
 	return chain
 }
 
+// FindGaplessEnd returns where the part of s that the backups from trimGeneration on need ends, or has its first gap.
+func (s Segments) FindGaplessEnd(trimGeneration uint64) uint64 {
+	if len(s) == 0 {
+		return 0
+	}
+	// An archive that begins in a running cluster may lack the trim generation itself.
+	first := max(max(trimGeneration, 1)-1, min(s[0].After, trimGeneration))
+	return min(s.GetEnd(), max(first, s.FindChain(first).GetEnd()))
+}
+
 // FindDurableEnd returns the end of the chain after generation without its last segment, whose write may not have
 // returned yet, or 0.
 func (s Segments) FindDurableEnd(generation uint64) uint64 {
@@ -93,39 +103,30 @@ func (h *History) GetArchive(set int) *SegmentRepository {
 	return &SegmentRepository{h.narrow(fmt.Sprintf("%s/outbox-%d/%016x/", h.clusterID, set, h.historyID))}
 }
 
-// OpenSegments opens the bucket at bucketURL. The caller must call Close.
-func OpenSegments(ctx context.Context, bucketURL, clusterID string, set int, historyID uint64) (*SegmentRepository, error) {
-	opened, err := openPrefix(ctx, bucketURL, fmt.Sprintf("%s/outbox-%d/%016x/", clusterID, set, historyID))
-	if err != nil {
-		return nil, err
-	}
-	return &SegmentRepository{opened}, nil
-}
-
-// FindArchivedGeneration returns the lowest of the newest complete generations in the sets' archives. A set that has no archive
-// sets no limit.
-func FindArchivedGeneration(ctx context.Context, config *cluster.Config, historyID uint64) (uint64, error) {
+// FindArchivedGeneration returns the lowest of the newest complete generations of the lineage path in the archives of
+// setCount outbox sets. A set that has no archive sets no limit.
+func (h *History) FindArchivedGeneration(ctx context.Context, setCount int, path lineage.Lineage) (uint64, error) {
 	var archived uint64 = math.MaxUint64
-	for set := range config.Outbox.Sets {
-		segments, err := ListArchive(ctx, config, set, historyID)
+	for set := range setCount {
+		segments, err := h.GetArchive(set).ListSegments(ctx)
 		if err != nil {
 			return 0, err
 		}
 		if len(segments) > 0 {
-			archived = min(archived, segments.FindCompleteGeneration(math.MaxUint64))
+			archived = min(archived, segments.DropSkipped(path).FindCompleteGeneration(math.MaxUint64))
 		}
 	}
 	return archived, nil
 }
 
-// ListArchive returns the segments of one outbox set of a cluster.
+// ListArchive returns the segments of one outbox set of a cluster, with or without the marker.
 func ListArchive(ctx context.Context, config *cluster.Config, set int, historyID uint64) (Segments, error) {
-	repository, err := OpenSegments(ctx, config.BackupURL, config.ClusterID, set, historyID)
+	history, err := OpenHistory(ctx, config.BackupURL, config.ClusterID, historyID)
 	if err != nil {
 		return nil, err
 	}
-	defer repository.Close()
-	return repository.ListSegments(ctx)
+	defer history.Close()
+	return history.IgnoreMarker().GetArchive(set).ListSegments(ctx)
 }
 
 // ListSegments returns all segments.
@@ -159,8 +160,8 @@ func (r *SegmentRepository) WriteSegment(ctx context.Context, segment Segment, d
 }
 
 // RemoveSegments removes up to maxCount of the oldest segments that end before generation, and what writers that crashed
-// have left of them. Unless pin is nil, it fails with ErrDirectoryChanged in any other directory, even one that was pinned since.
-func (r *SegmentRepository) RemoveSegments(ctx context.Context, pin *DirectoryPin, generation uint64, maxCount int) error {
+// have left of them.
+func (r *SegmentRepository) RemoveSegments(ctx context.Context, generation uint64, maxCount int) error {
 	keys, err := r.listKeys(ctx)
 	if err != nil {
 		return err
@@ -171,7 +172,7 @@ func (r *SegmentRepository) RemoveSegments(ctx context.Context, pin *DirectoryPi
 		if segment, _ := r.parseKey(key); segment.Through == 0 || segment.Through >= generation || maxCount == 0 {
 			continue
 		}
-		if err := r.removePinnedObject(ctx, pin, key); err != nil {
+		if err := r.removeObject(ctx, key); err != nil {
 			return err
 		}
 		maxCount--
@@ -192,8 +193,7 @@ const (
 	stallIntervalFactor = 9
 )
 
-// ComputeStallTimeout returns the time after which another node writes an archive that is behind and unchanged, and after which
-// an unreadable segment no longer prevents segments and backups.
+// ComputeStallTimeout returns the time after which another node writes an archive that is behind and unchanged.
 func ComputeStallTimeout(checkpointInterval time.Duration) time.Duration {
 	return max(stallIntervalFactor*ComputeArchiveInterval(checkpointInterval), MinStallTimeout)
 }

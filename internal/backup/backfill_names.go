@@ -26,7 +26,7 @@ func (r *SegmentRepository) StoreBackfillNames(ctx context.Context, generation u
 	for _, other := range keys {
 		// A temporary file's name continues after the suffix.
 		if err == nil && other < key && strings.Contains(strings.TrimPrefix(other, r.prefix), backfillNamesSuffix) {
-			err = r.removePinnedObject(ctx, r.GetDirectoryPin(), other)
+			err = r.removeObject(ctx, other)
 		}
 	}
 	return err

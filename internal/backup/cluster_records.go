@@ -87,16 +87,6 @@ func parseRecords(clusterPrefix string, keys []string) *ClusterRecords {
 	return records
 }
 
-// RecordHistory durably records that a history has begun, so that ReadClusterRecords finds the cluster before its first backup.
-func RecordHistory(ctx context.Context, bucketURL, clusterID string, historyID uint64) error {
-	objects, err := openPrefix(ctx, bucketURL, clusterID+"/")
-	if err != nil {
-		return err
-	}
-	defer objects.Close()
-	return objects.writeBytes(ctx, formatRecordKey(clusterID, historyID, genesisName), nil)
-}
-
 // GetRestoreTarget returns the history that a restore of h prepares. It shares the bucket and the marker of h.
 func (h *History) GetRestoreTarget(clusterID string, historyID uint64) *History {
 	target := h.narrow(clusterID + "/")

@@ -21,6 +21,8 @@ func configureS3Client(bucket *blob.Bucket, bucketURL string) {
 	}
 	*client = *s3.New(client.Options(), func(options *s3.Options) {
 		options.HTTPClient = progressClient{options.HTTPClient}
+		// Every read of the marker would log a line if the server sends no checksums.
+		options.DisableLogOutputChecksumValidationSkipped = true
 		// An anonymous client has no provider.
 		if options.Credentials != nil {
 			options.Credentials = aws.NewCredentialsCache(reloadingProvider{bucketURL})

@@ -33,8 +33,7 @@ func TestFailedWriteRemovesWhatCrashedWritersLeft(t *testing.T) {
 
 func TestBlockedFileCallEndsWithItsContext(t *testing.T) {
 	directory := t.TempDir()
-	r, err := Open(t.Context(), "file://"+directory, testShard, 1)
-	require.NoError(t, err)
+	r := openMarkedHistory(t, "file://"+directory, 1).GetBackups(testShard)
 	// Opening a named pipe blocks until its other end is opened.
 	blocked := Backup{name: r.prefix + "blocked"}
 	path := filepath.Join(directory, blocked.name+checkpointSuffix)
@@ -43,7 +42,7 @@ func TestBlockedFileCallEndsWithItsContext(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	_, err = r.OpenBackup(ctx, blocked)
+	_, err := r.OpenBackup(ctx, blocked)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.ErrorContains(t, err, "does not answer")
 	require.NoError(t, r.Close())
@@ -79,9 +78,7 @@ func TestCallsThatNeverReturnDoNotBlockAReplacedMount(t *testing.T) {
 }
 
 func TestUploadReportsProgressWithinOnePart(t *testing.T) {
-	r, err := Open(t.Context(), backuptest.StartFakeS3(t), testShard, 1)
-	require.NoError(t, err)
-	defer r.Close()
+	r := openMarkedHistory(t, backuptest.StartFakeS3(t), 1).GetBackups(testShard)
 	var progressCount atomic.Int64
 	ctx := WithTransferProgress(t.Context(), func() { progressCount.Add(1) })
 	const objectBytes, maxBytesPerProgress = 4 << 20, 256 << 10

@@ -12,8 +12,9 @@ var ErrUnmarked = errors.New("backup_url lacks the cluster's marker")
 
 // History is the objects of one history of a cluster. It is safe for concurrent use.
 //
-// The marker is the empty object CLUSTER/outbox/HISTORY/genesis. Only the creation of the cluster and an operator
-// write it. Without it every listing and every write fails with ErrUnmarked, and so does a read of a missing object.
+// The marker is the empty object CLUSTER/outbox/HISTORY/genesis. Only the creation of the cluster, an operator and
+// the upgrade of the first release write it. Without it every listing and every write fails with ErrUnmarked, and so
+// does a read of a missing object.
 type History struct{ *location }
 
 // OpenHistory opens the bucket at bucketURL. The caller must call Close.
@@ -39,7 +40,7 @@ func (h *History) IgnoreMarker() *History {
 // CheckMarker returns nil if the location has the marker, and an error that wraps ErrUnmarked if it answers without.
 func (h *History) CheckMarker(ctx context.Context) error { return h.checkMarker(ctx) }
 
-// WriteMarker durably marks the location, whatever it holds. Only an operator may decide that.
+// WriteMarker durably marks the location, whatever it holds.
 func (h *History) WriteMarker(ctx context.Context) error {
 	return h.IgnoreMarker().writeBytes(ctx, h.getRecordKey(genesisName), nil)
 }

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -110,4 +112,53 @@ func TestOpenClientUsesRotatedCredentials(t *testing.T) {
 	time.Sleep(credentialsLifetime)
 	require.NoError(t, history.CheckMarker(t.Context()))
 	require.Contains(t, authorization.Load(), "Credential=second/")
+}
+
+func TestUnmarkedLocationIsUnavailableAndStaysUnchanged(t *testing.T) {
+	runForEachBucket(t, func(t *testing.T, bucketURL string) {
+		history := openHistory(t, bucketURL, 1)
+		// The marker of another history does not count.
+		openMarkedHistory(t, bucketURL, 2)
+		ctx := t.Context()
+		segments := history.GetArchive(0)
+		backups := history.GetBackups(testShard)
+		requireUnmarked := func(_ any, err error) {
+			t.Helper()
+			require.ErrorIs(t, err, ErrUnmarked)
+			require.False(t, IsNotFound(err))
+		}
+		requireUnmarked(segments.ListSegments(ctx))
+		requireUnmarked(segments.ReadSegment(ctx, Segment{Through: 1}))
+		requireUnmarked(backups.ListBackups(ctx))
+		requireUnmarked(history.FindLastEpoch(ctx))
+		requireUnmarked(nil, history.CreateEpoch(ctx, 1, 1))
+		requireUnmarked(nil, segments.WriteSegment(ctx, Segment{Through: 1}, nil))
+		requireUnmarked(nil, segments.RemoveSegments(ctx, 2, 1))
+		requireUnmarked(nil, backups.WriteBackup(ctx, 1, Backup{}, func(io.Writer) error { return nil }, func() {}))
+		keys, err := history.IgnoreMarker().listKeys(ctx)
+		require.NoError(t, err)
+		require.Len(t, keys, 1)
+	})
+}
+
+func TestWriteFailsIfTheMountGoesDuringIt(t *testing.T) {
+	directory := filepath.Join(t.TempDir(), "backups")
+	history := openMarkedHistory(t, "file://"+directory+"?create_dir=true", 1)
+	err := history.writeObject(t.Context(), history.prefix+"object", streamedUpload, func(io.Writer) error {
+		return errors.Join(os.Rename(directory, directory+"-volume"), os.Mkdir(directory, 0o700))
+	})
+	require.Error(t, err)
+	entries, err := os.ReadDir(directory)
+	require.NoError(t, err)
+	require.Empty(t, entries)
+}
+
+func TestRemovalsCountAsProgress(t *testing.T) {
+	runForEachBucket(t, func(t *testing.T, bucketURL string) {
+		history := openMarkedHistory(t, bucketURL, 1)
+		require.NoError(t, history.writeBytes(t.Context(), "object", nil))
+		var hasProgressed atomic.Bool
+		require.NoError(t, history.removeObject(WithTransferProgress(t.Context(), func() { hasProgressed.Store(true) }), "object"))
+		require.True(t, hasProgressed.Load())
+	})
 }

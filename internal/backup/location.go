@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"gocloud.dev/blob"
@@ -53,8 +52,6 @@ type location struct {
 	// The file driver syncs no directory, so syncedDirectoryCount ancestors of each file are synced through fs.
 	fs                   vfs.FS
 	syncedDirectoryCount int
-	// pinnedDirectory is nil until PinDirectory has stored a result of statDirectory.
-	pinnedDirectory atomic.Pointer[DirectoryPin]
 }
 
 func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error) {
@@ -88,10 +85,9 @@ func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error
 
 // narrow returns a view of the objects under prefix that shares the bucket of l.
 func (l *location) narrow(prefix string) *location {
-	return &location{
-		bucket: l.bucket, prefix: prefix, clusterID: l.clusterID, historyID: l.historyID, markerKey: l.markerKey,
-		bucketName: l.bucketName, bucketPrefix: l.bucketPrefix, directory: l.directory, fs: l.fs, syncedDirectoryCount: l.syncedDirectoryCount,
-	}
+	view := *l
+	view.prefix = prefix
+	return &view
 }
 
 // Close releases the bucket. That of a directory holds nothing, and closing it would wait for abandoned calls.
@@ -173,9 +169,11 @@ func (l *location) hasObject(ctx context.Context, key string) (bool, error) {
 	})
 }
 
-// writeObject stores the object in the directory that the location has when write is called, or fails: the file driver has
-// created its temporary file by then, and renames it by path.
+// writeObject stores the object durably, and only beside the marker.
 func (l *location) writeObject(ctx context.Context, key string, shape uploadShape, write func(io.Writer) error) error {
+	if err := l.checkMarker(ctx); err != nil {
+		return err
+	}
 	return l.runCall(ctx, func() error { return l.writeAndSync(ctx, key, shape, write) })
 }
 
@@ -199,7 +197,12 @@ func (l *location) writeAndSync(ctx context.Context, key string, shape uploadSha
 		return err
 	}
 	output.Output = writer
-	if err = l.checkPinnedDirectory(); err == nil {
+	// The mount may have gone since the first check. The temporary file exists now, and is renamed by path, so any later
+	// change of the mount fails the write.
+	if file != nil {
+		err = l.checkMarker(ctx)
+	}
+	if err == nil {
 		err = write(output)
 	}
 	if err == nil && file != nil {

@@ -16,9 +16,7 @@ import (
 func TestRemovedBackupIsFreedBeforeTheNextIsWritten(t *testing.T) {
 	const dataBytes = 1 << 20
 	ctx, directory := t.Context(), t.TempDir()
-	repository, err := Open(ctx, "file://"+directory, &genpinv1.ShardIdentity{ClusterId: "test", Store: genpinv1.Store_STORE_GRAPH}, 1)
-	require.NoError(t, err)
-	defer repository.Close()
+	repository := openMarkedHistory(t, "file://"+directory, 1).GetBackups(&genpinv1.ShardIdentity{ClusterId: "test", Store: genpinv1.Store_STORE_GRAPH})
 	key := repository.prefix + "old" + checkpointSuffix
 	path := filepath.Join(directory, key)
 	require.NoError(t, repository.writeBytes(ctx, key, make([]byte, dataBytes)))

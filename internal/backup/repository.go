@@ -62,16 +62,6 @@ func (h *History) GetBackups(shard *genpinv1.ShardIdentity) *Repository {
 	return &Repository{location: h.narrow(prefix), shard: shard}
 }
 
-// Open opens the bucket at bucketURL. The caller must call Close.
-func Open(ctx context.Context, bucketURL string, shard *genpinv1.ShardIdentity, historyID uint64) (*Repository, error) {
-	prefix := fmt.Sprintf("%s/%s-%d/%016x/", shard.ClusterId, apierror.GetStoreName(shard.Store), shard.Shard, historyID)
-	opened, err := openPrefix(ctx, bucketURL, prefix)
-	if err != nil {
-		return nil, err
-	}
-	return &Repository{location: opened, shard: shard}, nil
-}
-
 // ListBackups returns the verified backups, newest first.
 func (r *Repository) ListBackups(ctx context.Context) ([]Backup, error) {
 	keys, err := r.listKeys(ctx)

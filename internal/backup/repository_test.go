@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/backup/backuptest"
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -20,22 +20,11 @@ import (
 var testShard = &genpinv1.ShardIdentity{ClusterId: "test", Store: genpinv1.Store_STORE_FEATURE, ShardCount: 1}
 
 func runForEachDriver(t *testing.T, test func(t *testing.T, openRepository func(historyID uint64) *Repository)) {
-	for name, createBucket := range map[string]func(*testing.T) string{
-		"file": func(t *testing.T) string {
-			return "file://" + filepath.Join(t.TempDir(), "backups") + "?create_dir=true"
-		},
-		"s3": backuptest.StartFakeS3,
-	} {
-		t.Run(name, func(t *testing.T) {
-			bucketURL := createBucket(t)
-			test(t, func(historyID uint64) *Repository {
-				repository, err := Open(t.Context(), bucketURL, testShard, historyID)
-				require.NoError(t, err)
-				t.Cleanup(func() { require.NoError(t, repository.Close()) })
-				return repository
-			})
+	runForEachBucket(t, func(t *testing.T, bucketURL string) {
+		test(t, func(historyID uint64) *Repository {
+			return openMarkedHistory(t, bucketURL, historyID).GetBackups(testShard)
 		})
-	}
+	})
 }
 
 // singleRowSnapshot holds one version.
@@ -122,9 +111,7 @@ func TestUnverifiedBackupDoesNotCount(t *testing.T) {
 
 func TestFileDriverSyncsEveryDirectoryThatGotAnEntry(t *testing.T) {
 	parent := t.TempDir()
-	repository, err := Open(t.Context(), "file://"+filepath.Join(parent, "backups")+"?create_dir=true", testShard, 1)
-	require.NoError(t, err)
-	defer repository.Close()
+	repository := openMarkedHistory(t, "file://"+filepath.Join(parent, "backups")+"?create_dir=true", 1).GetBackups(testShard)
 	var synced []string
 	repository.fs = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpOpenDir {
@@ -142,14 +129,12 @@ func TestFileDriverSyncsEveryDirectoryThatGotAnEntry(t *testing.T) {
 
 func TestLocalBackupsAreAccessibleOnlyToTheirOwner(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "backups")
-	repository, err := Open(t.Context(), "file://"+directory+"?create_dir=true", testShard, 1)
-	require.NoError(t, err)
-	defer repository.Close()
+	repository := openMarkedHistory(t, "file://"+directory+"?create_dir=true", 1).GetBackups(testShard)
 	writeBackup(t, repository, 1, 10)
 	var modes []string
 	require.NoError(t, filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 		modes = append(modes, info.Mode().String())
 		return err
 	}))
-	require.Equal(t, []string{"drwx------", "drwx------", "drwx------", "drwx------", "-rw-------", "-rw-------"}, modes)
+	require.Equal(t, []string{"-rw-------", "drwx------"}, slices.Compact(slices.Sorted(slices.Values(modes))))
 }

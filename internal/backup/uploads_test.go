@@ -14,9 +14,7 @@ import (
 )
 
 func openS3Repository(t *testing.T) (r *Repository, client *s3.Client, listUploads func() []string) {
-	r, err := Open(t.Context(), backuptest.StartFakeS3(t)+"&prefix=nested/", testShard, 1)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, r.Close()) })
+	r = openMarkedHistory(t, backuptest.StartFakeS3(t)+"&prefix=nested/", 1).GetBackups(testShard)
 	require.True(t, r.bucket.As(&client))
 	return r, client, func() (keys []string) {
 		page, err := client.ListMultipartUploads(t.Context(), &s3.ListMultipartUploadsInput{Bucket: &r.bucketName})

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -17,4 +19,9 @@ func WithNetwork(ctx context.Context, network node.Network) context.Context {
 func findNetwork(ctx context.Context) node.Network {
 	network, _ := ctx.Value(networkKey{}).(node.Network)
 	return network
+}
+
+// newNodeDialer returns a dialer for the internal services of the nodes in config.
+func newNodeDialer(ctx context.Context, config *cluster.Config) (*node.Dialer, error) {
+	return node.NewDialerOn(cmp.Or[node.Network](findNetwork(ctx), node.SystemNetwork{}), config)
 }

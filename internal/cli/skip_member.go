@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -72,7 +71,7 @@ func skipMember(ctx context.Context, config *cluster.Config, lostName string) (s
 	if lost.Role == cluster.RoleOutbox {
 		members = config.Outbox.Sets[lost.Set].Nodes
 	}
-	dialer, err := node.NewDialerOn(cmp.Or[node.Network](findNetwork(ctx), node.SystemNetwork{}), config)
+	dialer, err := newNodeDialer(ctx, config)
 	if err != nil {
 		return result, err
 	}

@@ -75,6 +75,9 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 		if outbox.DiskError != "" {
 			fmt.Fprintf(writer, "disk full\t%s\n", outbox.DiskError)
 		}
+		if outbox.BackupLocationError != "" {
+			fmt.Fprintf(writer, "backup location\t%s: %s\n", outbox.Node, outbox.BackupLocationError)
+		}
 		if outbox.ArchiveError != "" {
 			fmt.Fprintf(writer, "appends refused\t%s\n", outbox.ArchiveError)
 		}

@@ -68,17 +68,3 @@ func TestBacklogCrossesASlowLinkInSmallSegments(t *testing.T) {
 		require.LessOrEqual(t, segment.Through-segment.After, uint64(maxGenerationsPerSegment), "%v", segment)
 	}
 }
-
-func TestSegmentLimitFollowsTheUploadRate(t *testing.T) {
-	detector := stallDetector{timeout: 18 * time.Second}
-	for _, upload := range []struct {
-		byteCount int
-		duration  time.Duration
-		expected  int
-	}{
-		{0, 0, minSegmentLimit}, {1000, time.Microsecond, minSegmentLimit}, {4 << 20, time.Second, 16 << 20},
-		{16 << 20, time.Second, maxSegmentLimit}, {32 << 20, 24 * time.Second, 8 << 20}, {32 << 20, time.Minute, minSegmentLimit},
-	} {
-		require.Equal(t, upload.expected, detector.computeSegmentLimit(upload.byteCount, upload.duration), "%+v", upload)
-	}
-}

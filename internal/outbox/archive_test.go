@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -19,8 +20,10 @@ import (
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
+	"github.com/bilmora/genpin/internal/outbox/archiver"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
@@ -47,7 +50,7 @@ func startArchiveTest(t *testing.T, shape cluster.Shape) *archiveTest {
 	return a
 }
 
-// replaceLink is atomic, because the archiver would create a directory in place of a missing link.
+// replaceLink is atomic.
 func (a *archiveTest) replaceLink(target string) {
 	require.NoError(a.t, os.Symlink(target, a.link+".new"))
 	require.NoError(a.t, os.Rename(a.link+".new", a.link))
@@ -118,6 +121,18 @@ func (a *archiveTest) getMetricValue(index int, name string) float64 {
 	return 0
 }
 
+// openArchive returns a reader of all segments of set.
+func (a *archiveTest) openArchive(set int) *archive.Archive {
+	return archive.New(a.ctx, a.config, set, func() (uint64, lineage.Lineage) { return math.MaxUint64, nil })
+}
+
+// markLocation does what "genpin backups mark" does on node 0.
+func (a *archiveTest) markLocation() {
+	client := outboxpb.NewBackupLocationServiceClient(nodetest.Dial(a.t, a.config, a.getName(0)))
+	_, err := client.WriteMarker(a.ctx, &outboxpb.WriteMarkerRequest{})
+	require.NoError(a.t, err)
+}
+
 func (a *archiveTest) listSegments(set int) backup.Segments {
 	segments, err := backup.ListArchive(a.ctx, a.config, set, a.historyID)
 	require.NoError(a.t, err)
@@ -177,11 +192,7 @@ func TestSubscriberCatchesUpThroughTheArchiveAfterFailovers(t *testing.T) {
 }
 
 func (a *archiveTest) readArchivedStreams(set int) (records []*outboxpb.StreamRecord) {
-	repository, err := backup.OpenSegments(a.ctx, a.config.BackupURL, a.config.ClusterID, set, a.historyID)
-	require.NoError(a.t, err)
-	defer repository.Close()
-	segments := a.listSegments(set)
-	segment, err := archive.ReadSegment(a.ctx, repository, set, a.historyID, segments[len(segments)-1])
+	segment, err := a.openArchive(set).LoadSegment(a.ctx, a.historyID, a.listSegments(set).GetEnd())
 	require.NoError(a.t, err)
 	for _, partition := range archive.ComputeFinalStreams(segment) {
 		records = append(records, partition.Streams...)
@@ -249,15 +260,17 @@ func TestLostArchiveBeginsWithTheOldestGenerationOfTheLog(t *testing.T) {
 	first := a.appendTransactions(2)
 	last := a.appendTransactions(10)
 	a.replaceLink(t.TempDir())
+	a.markLocation()
 	a.waitForChain(first, last)
 }
 
-func TestAnotherNodeArchivesIfTheWriterUsesAnotherLocation(t *testing.T) {
+func TestAnotherNodeArchivesIfTheWriterLacksItsMount(t *testing.T) {
 	a := startArchiveTest(t, threeNodes)
 	writer := (a.findLeader("partition-0") + 1) % len(a.nodes)
 	a.nodes[writer].Stop()
 	unmounted := *a.config
-	unmounted.BackupURL = "file://" + t.TempDir()
+	mountPoint := t.TempDir()
+	unmounted.BackupURL = "file://" + mountPoint
 	a.nodes[writer] = nodetest.Start(t, &unmounted, a.getName(writer), func(ctx context.Context, n *node.Node) error {
 		return runWithOptions(ctx, n, a.options)
 	}, a.disks[writer])
@@ -265,21 +278,10 @@ func TestAnotherNodeArchivesIfTheWriterUsesAnotherLocation(t *testing.T) {
 	for range 2 {
 		a.waitForChain(0, a.appendTransactions(1))
 	}
-}
-
-func TestSubstitutionBeginsAfterAStallAndEnds(t *testing.T) {
-	detector, start := stallDetector{timeout: 10 * time.Second}, time.Unix(1, 0)
-	for _, step := range []struct {
-		seconds, end, available             uint64
-		expectedBegin, expectedSubstitution bool
-	}{
-		{0, 5, 5, false, false}, {100, 5, 6, false, false}, {109, 6, 7, false, false}, {118, 6, 8, false, false},
-		{119, 6, 8, true, true}, {148, 8, 9, false, true}, {149, 8, 9, false, false}, {159, 8, 9, true, true},
-	} {
-		now := start.Add(time.Duration(step.seconds) * time.Second)
-		require.Equal(t, step.expectedBegin, detector.observeListing(step.end, step.available, now), "%+v", step)
-		require.Equal(t, step.expectedSubstitution, detector.isSubstituting(now), "%+v", step)
-	}
+	require.NoDirExists(t, filepath.Join(mountPoint, a.config.ClusterID))
+	status, err := a.clients[writer].GetOutboxStatus(a.ctx, &genpinv1.GetOutboxStatusRequest{})
+	require.NoError(t, err)
+	require.Contains(t, status.BackupLocationError, "genpin backups mark")
 }
 
 func TestArchiveIsKeptForBackupsThatOnlyTheirHostSees(t *testing.T) {
@@ -315,19 +317,13 @@ func TestMissingBeginningThatNoLogHasCountsAsAFailure(t *testing.T) {
 	a.appendTransactions(40)
 	a.trimLogs()
 	a.replaceLink(t.TempDir())
+	a.markLocation()
 	a.waitUntil("the archive has a segment", func() bool {
 		a.appendTransactions(1)
 		return len(a.listSegments(0)) > 1
 	})
 	initialCount := a.getFailureCount(0)
 	a.waitUntil("a failure is counted", func() bool { return a.getFailureCount(0) > initialCount })
-}
-
-func TestGapInTheArchiveCountsAsAStall(t *testing.T) {
-	segments := backup.Segments{{After: 10, Through: 20}, {After: 20, Through: 30}, {After: 40, Through: 50}}
-	for trimGeneration, expected := range map[uint64]uint64{0: 0, 9: 9, 10: 30, 25: 30, 35: 34, 41: 50, 60: 50} {
-		require.Equal(t, expected, findGaplessEnd(segments, trimGeneration), "trim generation %d", trimGeneration)
-	}
 }
 
 func TestSourceCheckpointsCountTowardsTheSegmentLimit(t *testing.T) {
@@ -337,7 +333,7 @@ func TestSourceCheckpointsCountTowardsTheSegmentLimit(t *testing.T) {
 	checkpoint := make([]byte, 64<<10)
 	stream := a.openStream("checkpointed")
 	// Each append is one generation, which repeats the checkpoint of the first.
-	appendCount := uint64(3 * minSegmentLimit / 2 / len(checkpoint))
+	appendCount := uint64(3 * archiver.MinSegmentLimit / 2 / len(checkpoint))
 	sequences := map[uint64]uint64{}
 	var lastGeneration uint64
 	for sequence := uint64(1); sequence <= appendCount; sequence++ {
@@ -351,7 +347,7 @@ func TestSourceCheckpointsCountTowardsTheSegmentLimit(t *testing.T) {
 	a.replaceLink(a.directory)
 	a.waitForChain(0, lastGeneration)
 
-	reader := archive.New(a.ctx, a.config, 0)
+	reader := a.openArchive(0)
 	archivedSequences := map[uint64]uint64{}
 	for _, key := range a.listSegments(0) {
 		segment, err := reader.LoadSegment(a.ctx, a.historyID, key.Through)
@@ -365,7 +361,7 @@ func TestSourceCheckpointsCountTowardsTheSegmentLimit(t *testing.T) {
 				}
 			}
 		}
-		require.LessOrEqual(t, byteCount, minSegmentLimit, "%v", key)
+		require.LessOrEqual(t, byteCount, archiver.MinSegmentLimit, "%v", key)
 	}
 	require.Equal(t, sequences, archivedSequences)
 }
@@ -377,7 +373,7 @@ func TestFirstBackupsCauseAStreamTable(t *testing.T) {
 		request.SourceCheckpoint = make([]byte, 64<<10)
 		requireCall(a.testCluster, testClient.Append, request)
 	}
-	reader := archive.New(a.ctx, a.config, 0)
+	reader := a.openArchive(0)
 	hasTableInNextSegment := func() bool {
 		generation := a.appendTransactions(1)
 		a.waitForChain(0, generation)
@@ -417,9 +413,23 @@ func TestArchivedGenerationEndsAtAGap(t *testing.T) {
 	a.waitUntil("the gauge ends at the gap", func() bool { return a.getMetricValue(0, "archived_generation") == float64(gapStart) })
 }
 
-func TestArchivedGenerationIgnoresRemovalByAnotherNode(t *testing.T) {
-	segments := backup.Segments{{After: 20, Through: 30}, {After: 30, Through: 40}, {After: 50, Through: 60}}
-	for _, confirmedTrimGeneration := range []uint64{0, 10, 25} {
-		require.EqualValues(t, 40, findArchivedGeneration(segments, confirmedTrimGeneration, 25), "confirmed trim generation %d", confirmedTrimGeneration)
-	}
+func TestLostBackupsEndTheArchivedGeneration(t *testing.T) {
+	a := startArchiveTest(t, singleNode)
+	a.appendTransactions(40)
+	a.trimLogs()
+	trimGeneration := a.appendTransactions(1)
+	a.writeBackups(a.historyID, trimGeneration)
+	a.waitUntil("the segments below the backups are removed", func() bool {
+		a.reportProgress(trimGeneration, trimGeneration)
+		return a.listSegments(0)[0].Through >= trimGeneration
+	})
+	generation := a.appendTransactions(1)
+	a.waitUntil("the gauge advances", func() bool { return a.getMetricValue(0, "archived_generation") >= float64(generation) })
+	// The removal, which lists the backups too, must be over.
+	time.Sleep(a.config.Checkpoint.Interval)
+
+	require.NoError(t, os.RemoveAll(filepath.Join(a.directory, a.config.ClusterID, "graph-0")))
+	a.waitUntil("the gauge shows that nothing can be restored", func() bool { return a.getMetricValue(0, "archived_generation") == 0 })
+	a.writeBackups(a.historyID, generation)
+	a.waitUntil("the gauge recovers", func() bool { return a.getMetricValue(0, "archived_generation") >= float64(generation) })
 }

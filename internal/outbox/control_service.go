@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/outbox/archiver"
 	"github.com/bilmora/genpin/internal/outbox/backfill"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
@@ -31,6 +32,7 @@ type controlService struct {
 	disk      *diskMonitor
 	sets      *setMonitor
 	archive   *archive.Archive
+	archiver  *archiver.Archiver
 	// formatRaiser is nil outside set 0.
 	formatRaiser *upgrade.Raiser
 }
@@ -92,6 +94,9 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 	status.FormatVersion = head.GetFormatVersion()
 	status.UpgradeBlockers = s.formatRaiser.GetBlockers()
 	status.DiskError = s.disk.describeFailure()
+	if err := s.archiver.CheckLocation(); err != nil {
+		status.BackupLocationError = err.Error()
+	}
 	if s.groups.sequencer != nil {
 		status.ArchiveError = s.groups.epochClaimer.describeFailures()
 		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.Name, s.groups.sequencer.group, head.ApplyTime))

@@ -13,6 +13,7 @@ import (
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/replication"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
@@ -49,7 +50,7 @@ type diskMonitor struct {
 }
 
 func (m *diskMonitor) run(ctx context.Context) error {
-	return repeatTask(ctx, m.node.Logger, maintenanceInterval, "cannot manage the free disk space", m.readUsage)
+	return wait.Repeat(ctx, m.node.Logger, maintenanceInterval, "cannot manage the free disk space", m.readUsage)
 }
 
 // checkOwnSpace returns DISK_FULL while this node's disk is nearly full.

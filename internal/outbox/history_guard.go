@@ -24,7 +24,7 @@ const (
 
 // historyGuard tells a new cluster from one that has lost its disks, which look the same to the sequencer. The evidence
 // is in the backup location: a history begins only if that has nothing of the cluster, or an unused restore,
-// and is recorded there before its first event is acknowledged. It is not safe for concurrent use.
+// and marks the location before its first event is acknowledged. It is not safe for concurrent use.
 // See journal/lost-cluster.md.
 type historyGuard struct {
 	node *node.Node
@@ -51,7 +51,11 @@ func (g *historyGuard) selectGenesis(ctx context.Context) (*outboxpb.Cut, error)
 	var refusal error
 	switch {
 	case records.AnyKey == "":
-		return sequencer.NewGenesis(token.NewHistoryID(), config.Outbox.PartitionCount+1, entry.NewLayout(config).Encoded, !config.InitialLoad), nil
+		historyID := token.NewHistoryID()
+		if err := g.writeRecord(ctx, historyID, (*backup.History).BeginCreation); err != nil {
+			return nil, err
+		}
+		return sequencer.NewGenesis(historyID, config.Outbox.PartitionCount+1, entry.NewLayout(config).Encoded, !config.InitialLoad), nil
 	case records.IsRestoreIncomplete():
 		refusal = apierror.New(apierror.HistoryMismatch, "the restore of cluster %q has not finished. Repeat `genpin restore`, and then start the cluster", config.ClusterID)
 	case records.Manifest != nil && !records.HasStarted:
@@ -69,18 +73,27 @@ func (g *historyGuard) selectGenesis(ctx context.Context) (*outboxpb.Cut, error)
 	return nil, refusal
 }
 
-// recordHistory returns nil once the backup location has the history.
+// recordHistory returns nil once the backup location has the marker of a history that has only its genesis record.
 func (g *historyGuard) recordHistory(ctx context.Context, historyID uint64) error {
 	if g.isRecorded {
 		return nil
 	}
-	config := g.node.Config
+	err := g.writeRecord(ctx, historyID, (*backup.History).FinishCreation)
+	g.isRecorded = err == nil
+	return err
+}
+
+func (g *historyGuard) writeRecord(ctx context.Context, historyID uint64, write func(*backup.History, context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, backupLocationTimeout)
 	defer cancel()
-	if err := backup.RecordHistory(ctx, config.BackupURL, config.ClusterID, historyID); err != nil {
+	history, err := backup.OpenHistory(ctx, g.node.Config.BackupURL, g.node.Config.ClusterID, historyID)
+	if err == nil {
+		defer history.Close()
+		err = write(history, ctx)
+	}
+	if err != nil {
 		return g.reportFailure("write", err)
 	}
-	g.isRecorded = true
 	return nil
 }
 

@@ -75,3 +75,15 @@ func TestEmptyClusterWaitsForTheBackupLocation(t *testing.T) {
 		})
 	}
 }
+
+func TestClusterAtItsGenesisDoesNotMarkAnotherLocation(t *testing.T) {
+	c := startCluster(t, singleNode)
+	require.EqualValues(t, 1, c.syncHead().HeadGeneration)
+	c.simulatePowerLoss(0)
+	mountPoint := t.TempDir()
+	c.config.BackupURL = "file://" + mountPoint
+	c.startNodes()
+	_, err := c.clients[0].OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: "stream"})
+	require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err), err)
+	require.NoDirExists(t, filepath.Join(mountPoint, c.config.ClusterID))
+}

@@ -3,7 +3,6 @@ package outbox
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"time"
 
 	"github.com/bilmora/genpin/internal/archive"
@@ -29,25 +28,12 @@ type maintenance struct {
 	sets      *setMonitor
 }
 
-// repeatTask calls task now and after every interval until ctx ends, and logs its errors.
-func repeatTask(ctx context.Context, logger *slog.Logger, interval time.Duration, description string, task func() error) error {
-	for lastMessage := ""; ctx.Err() == nil; _ = wait.SleepAligned(ctx, interval) {
-		if err := task(); err == nil {
-			lastMessage = ""
-		} else if ctx.Err() == nil && err.Error() != lastMessage {
-			lastMessage = err.Error()
-			logger.Warn(description, "error", err)
-		}
-	}
-	return nil
-}
-
 // trimLogs lets this node's members discard what the confirmed trim generation covers, and its partitions also what is
 // both delivered and archived. The cuts stay, because they are small and give the receipts of late retries.
 func (m *maintenance) trimLogs(ctx context.Context) error {
 	var trimCut *outboxpb.Cut
 	var trimGeneration uint64
-	return repeatTask(ctx, m.node.Logger, maintenanceInterval, "cannot trim the logs", func() error {
+	return wait.Repeat(ctx, m.node.Logger, maintenanceInterval, "cannot trim the logs", func() error {
 		confirmed := m.archive.GetConfirmedTrimGeneration()
 		head := m.groups.cuts.GetHead()
 		archived := m.archive.GetSegments().FindDurableEnd(confirmed)
@@ -83,7 +69,7 @@ func (m *maintenance) expireIdleState(ctx context.Context) error {
 	for _, member := range m.groups.allPartitions {
 		outages[member] = &outageDetector{maxSampleInterval: 2*interval + m.node.Timing.GetContactTimeout()}
 	}
-	return repeatTask(ctx, m.node.Logger, interval, "cannot expire idle streams and backfills", func() (err error) {
+	return wait.Repeat(ctx, m.node.Logger, interval, "cannot expire idle streams and backfills", func() (err error) {
 		acceptsAppends := m.checkOutbox(ctx) == nil
 		// Idle time ends at sampleTime, because the detectors have not seen a pause that follows it.
 		sampleTime := time.Now()

@@ -62,7 +62,7 @@ func registerGauges(registry prometheus.Registerer, groups *groups, subscription
 	addGauge("available_generation", "The newest generation that this node can deliver.", nil, subscriptions.GetAvailableGeneration)
 	addGauge("trim_generation", "Generations up to this one are no longer delivered.", nil, func() uint64 { return setArchive.GetTrimGeneration(groups.cuts.GetHeadCut()) })
 	addGauge("archived_generation", "The newest generation that the archive of this node's set reaches from the shards' second-newest backups without a gap.", nil, func() uint64 {
-		return findArchivedGeneration(setArchive.GetSegments(), setArchive.GetConfirmedTrimGeneration(), groups.cuts.GetHeadCut().GetTrimGeneration())
+		return setArchive.GetRestorableGeneration(groups.cuts.GetHeadCut())
 	})
 	addGauge("subscribers", "Open subscriptions.", nil, subscriptions.GetSubscriberCount)
 	addGauge("queued_bytes", "Requests that are being admitted.", nil, admission.getQueuedBytes)

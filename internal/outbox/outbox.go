@@ -6,7 +6,6 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
@@ -110,7 +109,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		node: env.node, router: env.router,
 		groups: groups, disk: disk,
 	}
-	setArchive := archive.New(env.ctx, n.Config, n.Spec.Set)
+	setArchive := newArchive(env, groups)
 	health.feed = feed.New(&feed.Config{
 		NodeName: n.Name, Logger: n.Logger, Layout: env.layout, Cuts: groups.cuts, Partitions: groups.listFeedPartitions(),
 		SendsControl: groups.sequencer != nil, CacheBytes: env.options.sliceCacheBytes, CacheMisses: env.metrics.cacheMisses,
@@ -137,10 +136,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		node: env.node, options: env.options,
 		groups: groups, backfills: backfills, archive: setArchive, sets: sets,
 	}
-	archiver := &archiver{
-		node: env.node, failures: env.metrics.archiveFailures,
-		groups: groups, feed: health.feed, archive: setArchive,
-	}
+	archiver := newArchiver(env, groups, health.feed, setArchive)
 
 	registerGauges(n.Metrics, groups, health.feed, admission, setArchive)
 	n.GRPC.RegisterService(ingest.NewServiceDescription(), appends)
@@ -148,9 +144,10 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
 	control := &controlService{
 		node: env.node, tokens: env.tokens,
-		groups: groups, backfills: backfills, disk: disk, sets: sets, archive: setArchive,
+		groups: groups, backfills: backfills, disk: disk, sets: sets, archive: setArchive, archiver: archiver,
 	}
 	genpinv1.RegisterOutboxServiceServer(n.GRPC, control)
+	outboxpb.RegisterBackupLocationServiceServer(n.GRPC, archiver.NewMarkerService())
 	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{
 		node: env.node, tailCutCount: env.options.tailCutCount,
 		groups: groups, feed: health.feed,
@@ -163,7 +160,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		n.Serve, health.feed.Run, health.confirmPeriodically, health.sendHeartbeats,
 		func(ctx context.Context) error { return maintenance.discardPinningTransactions(ctx, disk) },
 		disk.run, sets.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,
-		archiver.writeSegments, archiver.removeSegments, groups.monitorLogs,
+		archiver.WriteSegments, archiver.RemoveSegments, groups.monitorLogs,
 	}
 	for _, member := range groups.livePartitions {
 		tasks = append(tasks, member.commitEpochMarkers)

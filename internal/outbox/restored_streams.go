@@ -9,6 +9,7 @@ import (
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outboxpb"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // lacksRestoredStreams reports whether this is a live partition of a restored cluster that has never had an entry.
@@ -60,7 +61,7 @@ func (m *partitionMember) readManifest(ctx context.Context) (*outboxpb.RestoreMa
 func (g *groups) restoreStreams(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	return repeatTask(ctx, g.node.Logger, heartbeatInterval, "cannot restore the streams", func() (err error) {
+	return wait.Repeat(ctx, g.node.Logger, heartbeatInterval, "cannot restore the streams", func() (err error) {
 		head := g.cuts.GetHeadCut()
 		isPending := head == nil
 		for _, member := range g.livePartitions {

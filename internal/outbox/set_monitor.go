@@ -8,16 +8,17 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
-	// A successful check confirms a set for setConfirmationTicks, which take at least maxArchiveInterval. That outlasts a failover.
-	setConfirmationTicks = int64(maxArchiveInterval/confirmationInterval) + 1
+	// A successful check confirms a set for setConfirmationTicks, which take at least backup.MaxArchiveInterval. That outlasts a failover.
+	setConfirmationTicks = int64(backup.MaxArchiveInterval/confirmationInterval) + 1
 	// The check that follows a timeout can still succeed before the confirmation expires.
-	setCheckTimeout    = maxArchiveInterval / 2
+	setCheckTimeout    = backup.MaxArchiveInterval / 2
 	setCheckHedgeDelay = 100 * time.Millisecond
 )
 

@@ -6,12 +6,13 @@ import (
 
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // discardPinningTransactions discards the uncommitted transactions that keep a full disk from being trimmed. A log is
 // trimmed from its beginning, so a staged part retains all later entries of its partition.
 func (m *maintenance) discardPinningTransactions(ctx context.Context, disk *diskMonitor) error {
-	return repeatTask(ctx, m.node.Logger, maintenanceInterval, "cannot discard a staged transaction", func() (err error) {
+	return wait.Repeat(ctx, m.node.Logger, maintenanceInterval, "cannot discard a staged transaction", func() (err error) {
 		if disk.checkSpace() == nil {
 			return nil
 		}

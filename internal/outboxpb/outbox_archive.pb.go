@@ -22,6 +22,158 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CheckMarkerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckMarkerRequest) Reset() {
+	*x = CheckMarkerRequest{}
+	mi := &file_outbox_archive_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckMarkerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckMarkerRequest) ProtoMessage() {}
+
+func (x *CheckMarkerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_archive_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckMarkerRequest.ProtoReflect.Descriptor instead.
+func (*CheckMarkerRequest) Descriptor() ([]byte, []int) {
+	return file_outbox_archive_proto_rawDescGZIP(), []int{0}
+}
+
+type CheckMarkerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsMarked      bool                   `protobuf:"varint,1,opt,name=is_marked,json=isMarked,proto3" json:"is_marked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckMarkerResponse) Reset() {
+	*x = CheckMarkerResponse{}
+	mi := &file_outbox_archive_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckMarkerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckMarkerResponse) ProtoMessage() {}
+
+func (x *CheckMarkerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_archive_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckMarkerResponse.ProtoReflect.Descriptor instead.
+func (*CheckMarkerResponse) Descriptor() ([]byte, []int) {
+	return file_outbox_archive_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *CheckMarkerResponse) GetIsMarked() bool {
+	if x != nil {
+		return x.IsMarked
+	}
+	return false
+}
+
+type WriteMarkerRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteMarkerRequest) Reset() {
+	*x = WriteMarkerRequest{}
+	mi := &file_outbox_archive_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteMarkerRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteMarkerRequest) ProtoMessage() {}
+
+func (x *WriteMarkerRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_archive_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteMarkerRequest.ProtoReflect.Descriptor instead.
+func (*WriteMarkerRequest) Descriptor() ([]byte, []int) {
+	return file_outbox_archive_proto_rawDescGZIP(), []int{2}
+}
+
+type WriteMarkerResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteMarkerResponse) Reset() {
+	*x = WriteMarkerResponse{}
+	mi := &file_outbox_archive_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteMarkerResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteMarkerResponse) ProtoMessage() {}
+
+func (x *WriteMarkerResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_archive_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteMarkerResponse.ProtoReflect.Descriptor instead.
+func (*WriteMarkerResponse) Descriptor() ([]byte, []int) {
+	return file_outbox_archive_proto_rawDescGZIP(), []int{3}
+}
+
 // ArchiveSegment is a run of generations of one outbox set.
 type ArchiveSegment struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -32,8 +184,6 @@ type ArchiveSegment struct {
 	// The streams of each live partition of the set, to which the changes of the generations apply. Empty if the changes
 	// continue those of the preceding segment.
 	Partitions []*PartitionStreams `protobuf:"bytes,4,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	// Cut.term of after_generation, or 0 if unknown. It identifies the history that the segment continues.
-	AfterTerm uint64 `protobuf:"varint,5,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	// The lineage of the last generation.
 	Lineage       []*v1.Epoch `protobuf:"bytes,6,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -42,7 +192,7 @@ type ArchiveSegment struct {
 
 func (x *ArchiveSegment) Reset() {
 	*x = ArchiveSegment{}
-	mi := &file_outbox_archive_proto_msgTypes[0]
+	mi := &file_outbox_archive_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -54,7 +204,7 @@ func (x *ArchiveSegment) String() string {
 func (*ArchiveSegment) ProtoMessage() {}
 
 func (x *ArchiveSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_archive_proto_msgTypes[0]
+	mi := &file_outbox_archive_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -67,7 +217,7 @@ func (x *ArchiveSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveSegment.ProtoReflect.Descriptor instead.
 func (*ArchiveSegment) Descriptor() ([]byte, []int) {
-	return file_outbox_archive_proto_rawDescGZIP(), []int{0}
+	return file_outbox_archive_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ArchiveSegment) GetSet() uint32 {
@@ -98,13 +248,6 @@ func (x *ArchiveSegment) GetPartitions() []*PartitionStreams {
 	return nil
 }
 
-func (x *ArchiveSegment) GetAfterTerm() uint64 {
-	if x != nil {
-		return x.AfterTerm
-	}
-	return 0
-}
-
 func (x *ArchiveSegment) GetLineage() []*v1.Epoch {
 	if x != nil {
 		return x.Lineage
@@ -125,7 +268,7 @@ type ArchivedGeneration struct {
 
 func (x *ArchivedGeneration) Reset() {
 	*x = ArchivedGeneration{}
-	mi := &file_outbox_archive_proto_msgTypes[1]
+	mi := &file_outbox_archive_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -137,7 +280,7 @@ func (x *ArchivedGeneration) String() string {
 func (*ArchivedGeneration) ProtoMessage() {}
 
 func (x *ArchivedGeneration) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_archive_proto_msgTypes[1]
+	mi := &file_outbox_archive_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -150,7 +293,7 @@ func (x *ArchivedGeneration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedGeneration.ProtoReflect.Descriptor instead.
 func (*ArchivedGeneration) Descriptor() ([]byte, []int) {
-	return file_outbox_archive_proto_rawDescGZIP(), []int{1}
+	return file_outbox_archive_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ArchivedGeneration) GetCut() *Cut {
@@ -187,7 +330,7 @@ type StreamChange struct {
 
 func (x *StreamChange) Reset() {
 	*x = StreamChange{}
-	mi := &file_outbox_archive_proto_msgTypes[2]
+	mi := &file_outbox_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -199,7 +342,7 @@ func (x *StreamChange) String() string {
 func (*StreamChange) ProtoMessage() {}
 
 func (x *StreamChange) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_archive_proto_msgTypes[2]
+	mi := &file_outbox_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -212,7 +355,7 @@ func (x *StreamChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamChange.ProtoReflect.Descriptor instead.
 func (*StreamChange) Descriptor() ([]byte, []int) {
-	return file_outbox_archive_proto_rawDescGZIP(), []int{2}
+	return file_outbox_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StreamChange) GetPartition() uint32 {
@@ -256,7 +399,7 @@ type PartitionStreams struct {
 
 func (x *PartitionStreams) Reset() {
 	*x = PartitionStreams{}
-	mi := &file_outbox_archive_proto_msgTypes[3]
+	mi := &file_outbox_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +411,7 @@ func (x *PartitionStreams) String() string {
 func (*PartitionStreams) ProtoMessage() {}
 
 func (x *PartitionStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_archive_proto_msgTypes[3]
+	mi := &file_outbox_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +424,7 @@ func (x *PartitionStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStreams.ProtoReflect.Descriptor instead.
 func (*PartitionStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_archive_proto_rawDescGZIP(), []int{3}
+	return file_outbox_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartitionStreams) GetPartition() uint32 {
@@ -329,7 +472,7 @@ type RestoreManifest struct {
 
 func (x *RestoreManifest) Reset() {
 	*x = RestoreManifest{}
-	mi := &file_outbox_archive_proto_msgTypes[4]
+	mi := &file_outbox_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -341,7 +484,7 @@ func (x *RestoreManifest) String() string {
 func (*RestoreManifest) ProtoMessage() {}
 
 func (x *RestoreManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_archive_proto_msgTypes[4]
+	mi := &file_outbox_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -354,7 +497,7 @@ func (x *RestoreManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreManifest.ProtoReflect.Descriptor instead.
 func (*RestoreManifest) Descriptor() ([]byte, []int) {
-	return file_outbox_archive_proto_rawDescGZIP(), []int{4}
+	return file_outbox_archive_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreManifest) GetSourceClusterId() string {
@@ -437,7 +580,7 @@ type DiscardedWrites struct {
 
 func (x *DiscardedWrites) Reset() {
 	*x = DiscardedWrites{}
-	mi := &file_outbox_archive_proto_msgTypes[5]
+	mi := &file_outbox_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +592,7 @@ func (x *DiscardedWrites) String() string {
 func (*DiscardedWrites) ProtoMessage() {}
 
 func (x *DiscardedWrites) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_archive_proto_msgTypes[5]
+	mi := &file_outbox_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +605,7 @@ func (x *DiscardedWrites) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiscardedWrites.ProtoReflect.Descriptor instead.
 func (*DiscardedWrites) Descriptor() ([]byte, []int) {
-	return file_outbox_archive_proto_rawDescGZIP(), []int{5}
+	return file_outbox_archive_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiscardedWrites) GetLastGeneration() uint64 {
@@ -510,7 +653,7 @@ type BackfillNames struct {
 
 func (x *BackfillNames) Reset() {
 	*x = BackfillNames{}
-	mi := &file_outbox_archive_proto_msgTypes[6]
+	mi := &file_outbox_archive_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -522,7 +665,7 @@ func (x *BackfillNames) String() string {
 func (*BackfillNames) ProtoMessage() {}
 
 func (x *BackfillNames) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_archive_proto_msgTypes[6]
+	mi := &file_outbox_archive_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -535,7 +678,7 @@ func (x *BackfillNames) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillNames.ProtoReflect.Descriptor instead.
 func (*BackfillNames) Descriptor() ([]byte, []int) {
-	return file_outbox_archive_proto_rawDescGZIP(), []int{6}
+	return file_outbox_archive_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackfillNames) GetHashes() []uint64 {
@@ -549,17 +692,20 @@ var File_outbox_archive_proto protoreflect.FileDescriptor
 
 const file_outbox_archive_proto_rawDesc = "" +
 	"\n" +
-	"\x14outbox_archive.proto\x12\tgenpin.v1\x1a\x17genpin/v1/lineage.proto\x1a\x11outbox_peer.proto\"\x96\x02\n" +
+	"\x14outbox_archive.proto\x12\tgenpin.v1\x1a\x17genpin/v1/lineage.proto\x1a\x11outbox_peer.proto\"\x14\n" +
+	"\x12CheckMarkerRequest\"2\n" +
+	"\x13CheckMarkerResponse\x12\x1b\n" +
+	"\tis_marked\x18\x01 \x01(\bR\bisMarked\"\x14\n" +
+	"\x12WriteMarkerRequest\"\x15\n" +
+	"\x13WriteMarkerResponse\"\xfd\x01\n" +
 	"\x0eArchiveSegment\x12\x10\n" +
 	"\x03set\x18\x01 \x01(\rR\x03set\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12?\n" +
 	"\vgenerations\x18\x03 \x03(\v2\x1d.genpin.v1.ArchivedGenerationR\vgenerations\x12;\n" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x1b.genpin.v1.PartitionStreamsR\n" +
-	"partitions\x12\x1d\n" +
-	"\n" +
-	"after_term\x18\x05 \x01(\x04R\tafterTerm\x12*\n" +
-	"\alineage\x18\x06 \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x8c\x01\n" +
+	"partitions\x12*\n" +
+	"\alineage\x18\x06 \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\x05\x10\x06\"\x8c\x01\n" +
 	"\x12ArchivedGeneration\x12 \n" +
 	"\x03cut\x18\x01 \x01(\v2\x0e.genpin.v1.CutR\x03cut\x12\x14\n" +
 	"\x05lists\x18\x02 \x03(\fR\x05lists\x12>\n" +
@@ -598,7 +744,10 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"'\n" +
 	"\rBackfillNames\x12\x16\n" +
-	"\x06hashes\x18\x01 \x03(\x06R\x06hashesB-Z+github.com/bilmora/genpin/internal/outboxpbb\x06proto3"
+	"\x06hashes\x18\x01 \x03(\x06R\x06hashes2\xb3\x01\n" +
+	"\x15BackupLocationService\x12L\n" +
+	"\vCheckMarker\x12\x1d.genpin.v1.CheckMarkerRequest\x1a\x1e.genpin.v1.CheckMarkerResponse\x12L\n" +
+	"\vWriteMarker\x12\x1d.genpin.v1.WriteMarkerRequest\x1a\x1e.genpin.v1.WriteMarkerResponseB-Z+github.com/bilmora/genpin/internal/outboxpbb\x06proto3"
 
 var (
 	file_outbox_archive_proto_rawDescOnce sync.Once
@@ -612,35 +761,43 @@ func file_outbox_archive_proto_rawDescGZIP() []byte {
 	return file_outbox_archive_proto_rawDescData
 }
 
-var file_outbox_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_outbox_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_outbox_archive_proto_goTypes = []any{
-	(*ArchiveSegment)(nil),     // 0: genpin.v1.ArchiveSegment
-	(*ArchivedGeneration)(nil), // 1: genpin.v1.ArchivedGeneration
-	(*StreamChange)(nil),       // 2: genpin.v1.StreamChange
-	(*PartitionStreams)(nil),   // 3: genpin.v1.PartitionStreams
-	(*RestoreManifest)(nil),    // 4: genpin.v1.RestoreManifest
-	(*DiscardedWrites)(nil),    // 5: genpin.v1.DiscardedWrites
-	(*BackfillNames)(nil),      // 6: genpin.v1.BackfillNames
-	nil,                        // 7: genpin.v1.DiscardedWrites.TransactionCountsEntry
-	(*v1.Epoch)(nil),           // 8: genpin.v1.Epoch
-	(*Cut)(nil),                // 9: genpin.v1.Cut
-	(*StreamRecord)(nil),       // 10: genpin.v1.StreamRecord
+	(*CheckMarkerRequest)(nil),  // 0: genpin.v1.CheckMarkerRequest
+	(*CheckMarkerResponse)(nil), // 1: genpin.v1.CheckMarkerResponse
+	(*WriteMarkerRequest)(nil),  // 2: genpin.v1.WriteMarkerRequest
+	(*WriteMarkerResponse)(nil), // 3: genpin.v1.WriteMarkerResponse
+	(*ArchiveSegment)(nil),      // 4: genpin.v1.ArchiveSegment
+	(*ArchivedGeneration)(nil),  // 5: genpin.v1.ArchivedGeneration
+	(*StreamChange)(nil),        // 6: genpin.v1.StreamChange
+	(*PartitionStreams)(nil),    // 7: genpin.v1.PartitionStreams
+	(*RestoreManifest)(nil),     // 8: genpin.v1.RestoreManifest
+	(*DiscardedWrites)(nil),     // 9: genpin.v1.DiscardedWrites
+	(*BackfillNames)(nil),       // 10: genpin.v1.BackfillNames
+	nil,                         // 11: genpin.v1.DiscardedWrites.TransactionCountsEntry
+	(*v1.Epoch)(nil),            // 12: genpin.v1.Epoch
+	(*Cut)(nil),                 // 13: genpin.v1.Cut
+	(*StreamRecord)(nil),        // 14: genpin.v1.StreamRecord
 }
 var file_outbox_archive_proto_depIdxs = []int32{
-	1,  // 0: genpin.v1.ArchiveSegment.generations:type_name -> genpin.v1.ArchivedGeneration
-	3,  // 1: genpin.v1.ArchiveSegment.partitions:type_name -> genpin.v1.PartitionStreams
-	8,  // 2: genpin.v1.ArchiveSegment.lineage:type_name -> genpin.v1.Epoch
-	9,  // 3: genpin.v1.ArchivedGeneration.cut:type_name -> genpin.v1.Cut
-	2,  // 4: genpin.v1.ArchivedGeneration.stream_changes:type_name -> genpin.v1.StreamChange
-	10, // 5: genpin.v1.StreamChange.record:type_name -> genpin.v1.StreamRecord
-	10, // 6: genpin.v1.PartitionStreams.streams:type_name -> genpin.v1.StreamRecord
-	9,  // 7: genpin.v1.RestoreManifest.source_cut:type_name -> genpin.v1.Cut
-	9,  // 8: genpin.v1.RestoreManifest.genesis:type_name -> genpin.v1.Cut
-	3,  // 9: genpin.v1.RestoreManifest.partitions:type_name -> genpin.v1.PartitionStreams
-	5,  // 10: genpin.v1.RestoreManifest.discarded:type_name -> genpin.v1.DiscardedWrites
-	7,  // 11: genpin.v1.DiscardedWrites.transaction_counts:type_name -> genpin.v1.DiscardedWrites.TransactionCountsEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
+	5,  // 0: genpin.v1.ArchiveSegment.generations:type_name -> genpin.v1.ArchivedGeneration
+	7,  // 1: genpin.v1.ArchiveSegment.partitions:type_name -> genpin.v1.PartitionStreams
+	12, // 2: genpin.v1.ArchiveSegment.lineage:type_name -> genpin.v1.Epoch
+	13, // 3: genpin.v1.ArchivedGeneration.cut:type_name -> genpin.v1.Cut
+	6,  // 4: genpin.v1.ArchivedGeneration.stream_changes:type_name -> genpin.v1.StreamChange
+	14, // 5: genpin.v1.StreamChange.record:type_name -> genpin.v1.StreamRecord
+	14, // 6: genpin.v1.PartitionStreams.streams:type_name -> genpin.v1.StreamRecord
+	13, // 7: genpin.v1.RestoreManifest.source_cut:type_name -> genpin.v1.Cut
+	13, // 8: genpin.v1.RestoreManifest.genesis:type_name -> genpin.v1.Cut
+	7,  // 9: genpin.v1.RestoreManifest.partitions:type_name -> genpin.v1.PartitionStreams
+	9,  // 10: genpin.v1.RestoreManifest.discarded:type_name -> genpin.v1.DiscardedWrites
+	11, // 11: genpin.v1.DiscardedWrites.transaction_counts:type_name -> genpin.v1.DiscardedWrites.TransactionCountsEntry
+	0,  // 12: genpin.v1.BackupLocationService.CheckMarker:input_type -> genpin.v1.CheckMarkerRequest
+	2,  // 13: genpin.v1.BackupLocationService.WriteMarker:input_type -> genpin.v1.WriteMarkerRequest
+	1,  // 14: genpin.v1.BackupLocationService.CheckMarker:output_type -> genpin.v1.CheckMarkerResponse
+	3,  // 15: genpin.v1.BackupLocationService.WriteMarker:output_type -> genpin.v1.WriteMarkerResponse
+	14, // [14:16] is the sub-list for method output_type
+	12, // [12:14] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
 	12, // [12:12] is the sub-list for extension extendee
 	0,  // [0:12] is the sub-list for field type_name
@@ -658,9 +815,9 @@ func file_outbox_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_archive_proto_rawDesc), len(file_outbox_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_outbox_archive_proto_goTypes,
 		DependencyIndexes: file_outbox_archive_proto_depIdxs,

@@ -218,104 +218,6 @@ func (x *MemberOrder) GetMembers() []string {
 	return nil
 }
 
-// CompareArchivedCutRequest has the fields of the newest intact Cut in the caller's backup location.
-type CompareArchivedCutRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	HistoryId uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// 0 if every segment is damaged.
-	Generation    uint64 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CompareArchivedCutRequest) Reset() {
-	*x = CompareArchivedCutRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CompareArchivedCutRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CompareArchivedCutRequest) ProtoMessage() {}
-
-func (x *CompareArchivedCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CompareArchivedCutRequest.ProtoReflect.Descriptor instead.
-func (*CompareArchivedCutRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *CompareArchivedCutRequest) GetHistoryId() uint64 {
-	if x != nil {
-		return x.HistoryId
-	}
-	return 0
-}
-
-func (x *CompareArchivedCutRequest) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *CompareArchivedCutRequest) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-type CompareArchivedCutResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CompareArchivedCutResponse) Reset() {
-	*x = CompareArchivedCutResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CompareArchivedCutResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CompareArchivedCutResponse) ProtoMessage() {}
-
-func (x *CompareArchivedCutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CompareArchivedCutResponse.ProtoReflect.Descriptor instead.
-func (*CompareArchivedCutResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
-}
-
 type ListSubscribersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -324,7 +226,7 @@ type ListSubscribersRequest struct {
 
 func (x *ListSubscribersRequest) Reset() {
 	*x = ListSubscribersRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +238,7 @@ func (x *ListSubscribersRequest) String() string {
 func (*ListSubscribersRequest) ProtoMessage() {}
 
 func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[6]
+	mi := &file_outbox_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +251,7 @@ func (x *ListSubscribersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersRequest.ProtoReflect.Descriptor instead.
 func (*ListSubscribersRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{4}
 }
 
 type ListSubscribersResponse struct {
@@ -361,7 +263,7 @@ type ListSubscribersResponse struct {
 
 func (x *ListSubscribersResponse) Reset() {
 	*x = ListSubscribersResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +275,7 @@ func (x *ListSubscribersResponse) String() string {
 func (*ListSubscribersResponse) ProtoMessage() {}
 
 func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[7]
+	mi := &file_outbox_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +288,7 @@ func (x *ListSubscribersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSubscribersResponse.ProtoReflect.Descriptor instead.
 func (*ListSubscribersResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListSubscribersResponse) GetSubscribers() []*Subscriber {
@@ -407,7 +309,7 @@ type Subscriber struct {
 
 func (x *Subscriber) Reset() {
 	*x = Subscriber{}
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +321,7 @@ func (x *Subscriber) String() string {
 func (*Subscriber) ProtoMessage() {}
 
 func (x *Subscriber) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[8]
+	mi := &file_outbox_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +334,7 @@ func (x *Subscriber) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subscriber.ProtoReflect.Descriptor instead.
 func (*Subscriber) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Subscriber) GetNode() string {
@@ -465,7 +367,7 @@ type WaitForSetRequest struct {
 
 func (x *WaitForSetRequest) Reset() {
 	*x = WaitForSetRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +379,7 @@ func (x *WaitForSetRequest) String() string {
 func (*WaitForSetRequest) ProtoMessage() {}
 
 func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[9]
+	mi := &file_outbox_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +392,7 @@ func (x *WaitForSetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetRequest.ProtoReflect.Descriptor instead.
 func (*WaitForSetRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WaitForSetRequest) GetSet() uint32 {
@@ -508,7 +410,7 @@ type WaitForSetResponse struct {
 
 func (x *WaitForSetResponse) Reset() {
 	*x = WaitForSetResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +422,7 @@ func (x *WaitForSetResponse) String() string {
 func (*WaitForSetResponse) ProtoMessage() {}
 
 func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[10]
+	mi := &file_outbox_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +435,7 @@ func (x *WaitForSetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForSetResponse.ProtoReflect.Descriptor instead.
 func (*WaitForSetResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{8}
 }
 
 type ProbeNodesRequest struct {
@@ -548,7 +450,7 @@ type ProbeNodesRequest struct {
 
 func (x *ProbeNodesRequest) Reset() {
 	*x = ProbeNodesRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +462,7 @@ func (x *ProbeNodesRequest) String() string {
 func (*ProbeNodesRequest) ProtoMessage() {}
 
 func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[11]
+	mi := &file_outbox_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +475,7 @@ func (x *ProbeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ProbeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeNodesRequest) GetNodes() []string {
@@ -598,7 +500,7 @@ type ProbeNodesResponse struct {
 
 func (x *ProbeNodesResponse) Reset() {
 	*x = ProbeNodesResponse{}
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +512,7 @@ func (x *ProbeNodesResponse) String() string {
 func (*ProbeNodesResponse) ProtoMessage() {}
 
 func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +525,7 @@ func (x *ProbeNodesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeNodesResponse.ProtoReflect.Descriptor instead.
 func (*ProbeNodesResponse) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{10}
 }
 
 type SyncCutsRequest struct {
@@ -639,7 +541,7 @@ type SyncCutsRequest struct {
 
 func (x *SyncCutsRequest) Reset() {
 	*x = SyncCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +553,7 @@ func (x *SyncCutsRequest) String() string {
 func (*SyncCutsRequest) ProtoMessage() {}
 
 func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +566,7 @@ func (x *SyncCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncCutsRequest.ProtoReflect.Descriptor instead.
 func (*SyncCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SyncCutsRequest) GetHistoryId() uint64 {
@@ -706,7 +608,7 @@ type PartitionProgress struct {
 
 func (x *PartitionProgress) Reset() {
 	*x = PartitionProgress{}
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +620,7 @@ func (x *PartitionProgress) String() string {
 func (*PartitionProgress) ProtoMessage() {}
 
 func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +633,7 @@ func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionProgress.ProtoReflect.Descriptor instead.
 func (*PartitionProgress) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionProgress) GetPartition() uint32 {
@@ -768,7 +670,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +682,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +695,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LogPosition) GetOffset() uint64 {
@@ -848,7 +750,7 @@ type ReadCutsRequest struct {
 
 func (x *ReadCutsRequest) Reset() {
 	*x = ReadCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -860,7 +762,7 @@ func (x *ReadCutsRequest) String() string {
 func (*ReadCutsRequest) ProtoMessage() {}
 
 func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -873,7 +775,7 @@ func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCutsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadCutsRequest) GetFirstGeneration() uint64 {
@@ -906,7 +808,7 @@ type CutList struct {
 
 func (x *CutList) Reset() {
 	*x = CutList{}
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +820,7 @@ func (x *CutList) String() string {
 func (*CutList) ProtoMessage() {}
 
 func (x *CutList) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +833,7 @@ func (x *CutList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutList.ProtoReflect.Descriptor instead.
 func (*CutList) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CutList) GetCuts() []*Cut {
@@ -1014,7 +916,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +928,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +941,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cut) GetGeneration() uint64 {
@@ -1222,7 +1124,7 @@ type PartitionSource struct {
 
 func (x *PartitionSource) Reset() {
 	*x = PartitionSource{}
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1136,7 @@ func (x *PartitionSource) String() string {
 func (*PartitionSource) ProtoMessage() {}
 
 func (x *PartitionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1149,7 @@ func (x *PartitionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSource.ProtoReflect.Descriptor instead.
 func (*PartitionSource) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PartitionSource) GetPartition() uint32 {
@@ -1281,7 +1183,7 @@ type PartialEntry struct {
 
 func (x *PartialEntry) Reset() {
 	*x = PartialEntry{}
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1195,7 @@ func (x *PartialEntry) String() string {
 func (*PartialEntry) ProtoMessage() {}
 
 func (x *PartialEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1208,7 @@ func (x *PartialEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialEntry.ProtoReflect.Descriptor instead.
 func (*PartialEntry) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartialEntry) GetPartition() uint32 {
@@ -1339,7 +1241,7 @@ type BackfillRecord struct {
 
 func (x *BackfillRecord) Reset() {
 	*x = BackfillRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1253,7 @@ func (x *BackfillRecord) String() string {
 func (*BackfillRecord) ProtoMessage() {}
 
 func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1266,7 @@ func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRecord.ProtoReflect.Descriptor instead.
 func (*BackfillRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BackfillRecord) GetStore() v1.Store {
@@ -1441,7 +1343,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1355,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1368,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EntryHeader) GetHistoryId() uint64 {
@@ -1543,7 +1445,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1457,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1470,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -1596,7 +1498,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1510,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1523,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -1673,7 +1575,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1587,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1600,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1835,7 +1737,7 @@ type PartitionSnapshot struct {
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1749,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1762,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1916,7 +1818,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +1830,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +1843,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -1972,7 +1874,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[28]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +1886,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[28]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +1899,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -2051,7 +1953,7 @@ type SequencerSnapshot struct {
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[29]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +1965,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[29]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +1978,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -2136,15 +2038,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x17\n" +
 	"\x15GetMemberOrderRequest\"'\n" +
 	"\vMemberOrder\x12\x18\n" +
-	"\amembers\x18\x01 \x03(\tR\amembers\"n\n" +
-	"\x19CompareArchivedCutRequest\x12\x1d\n" +
-	"\n" +
-	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x1c\n" +
-	"\x1aCompareArchivedCutResponse\"\x18\n" +
+	"\amembers\x18\x01 \x03(\tR\amembers\"\x18\n" +
 	"\x16ListSubscribersRequest\"R\n" +
 	"\x17ListSubscribersResponse\x127\n" +
 	"\vsubscribers\x18\x01 \x03(\v2\x15.genpin.v1.SubscriberR\vsubscribers\"b\n" +
@@ -2299,7 +2193,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
 	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication2\xf9\x04\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication2\x96\x04\n" +
 	"\x11OutboxPeerService\x12>\n" +
 	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
@@ -2307,8 +2201,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"ProbeNodes\x12\x1c.genpin.v1.ProbeNodesRequest\x1a\x1d.genpin.v1.ProbeNodesResponse\x12I\n" +
 	"\n" +
 	"WaitForSet\x12\x1c.genpin.v1.WaitForSetRequest\x1a\x1d.genpin.v1.WaitForSetResponse\x12X\n" +
-	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12a\n" +
-	"\x12CompareArchivedCut\x12$.genpin.v1.CompareArchivedCutRequest\x1a%.genpin.v1.CompareArchivedCutResponse\x12I\n" +
+	"\x0fListSubscribers\x12!.genpin.v1.ListSubscribersRequest\x1a\".genpin.v1.ListSubscribersResponse\x12I\n" +
 	"\n" +
 	"ClaimEpoch\x12\x1c.genpin.v1.ClaimEpochRequest\x1a\x1d.genpin.v1.ClaimEpochResponse\x12J\n" +
 	"\x0eGetMemberOrder\x12 .genpin.v1.GetMemberOrderRequest\x1a\x16.genpin.v1.MemberOrderB-Z+github.com/bilmora/genpin/internal/outboxpbb\x06proto3"
@@ -2325,108 +2218,104 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_outbox_peer_proto_goTypes = []any{
-	(*ClaimEpochRequest)(nil),          // 0: genpin.v1.ClaimEpochRequest
-	(*ClaimEpochResponse)(nil),         // 1: genpin.v1.ClaimEpochResponse
-	(*GetMemberOrderRequest)(nil),      // 2: genpin.v1.GetMemberOrderRequest
-	(*MemberOrder)(nil),                // 3: genpin.v1.MemberOrder
-	(*CompareArchivedCutRequest)(nil),  // 4: genpin.v1.CompareArchivedCutRequest
-	(*CompareArchivedCutResponse)(nil), // 5: genpin.v1.CompareArchivedCutResponse
-	(*ListSubscribersRequest)(nil),     // 6: genpin.v1.ListSubscribersRequest
-	(*ListSubscribersResponse)(nil),    // 7: genpin.v1.ListSubscribersResponse
-	(*Subscriber)(nil),                 // 8: genpin.v1.Subscriber
-	(*WaitForSetRequest)(nil),          // 9: genpin.v1.WaitForSetRequest
-	(*WaitForSetResponse)(nil),         // 10: genpin.v1.WaitForSetResponse
-	(*ProbeNodesRequest)(nil),          // 11: genpin.v1.ProbeNodesRequest
-	(*ProbeNodesResponse)(nil),         // 12: genpin.v1.ProbeNodesResponse
-	(*SyncCutsRequest)(nil),            // 13: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil),          // 14: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),                // 15: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),            // 16: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),                    // 17: genpin.v1.CutList
-	(*Cut)(nil),                        // 18: genpin.v1.Cut
-	(*PartitionSource)(nil),            // 19: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),               // 20: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),             // 21: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),                // 22: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),            // 23: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),                 // 24: genpin.v1.StagedPart
-	(*StreamRecord)(nil),               // 25: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),          // 26: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),               // 27: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),             // 28: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),          // 29: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                      // 30: genpin.v1.Store
-	(*v1.SourceProgress)(nil),          // 31: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),                  // 32: genpin.v1.Schema
-	(*v1.Epoch)(nil),                   // 33: genpin.v1.Epoch
-	(*v1.Error)(nil),                   // 34: genpin.v1.Error
-	(*v1.BackfillState)(nil),           // 35: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),              // 36: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),              // 37: genpin.v1.BackfillPhase
-	(*durationpb.Duration)(nil),        // 38: google.protobuf.Duration
-	(*v1.WriteSet)(nil),                // 39: genpin.v1.WriteSet
+	(*ClaimEpochRequest)(nil),       // 0: genpin.v1.ClaimEpochRequest
+	(*ClaimEpochResponse)(nil),      // 1: genpin.v1.ClaimEpochResponse
+	(*GetMemberOrderRequest)(nil),   // 2: genpin.v1.GetMemberOrderRequest
+	(*MemberOrder)(nil),             // 3: genpin.v1.MemberOrder
+	(*ListSubscribersRequest)(nil),  // 4: genpin.v1.ListSubscribersRequest
+	(*ListSubscribersResponse)(nil), // 5: genpin.v1.ListSubscribersResponse
+	(*Subscriber)(nil),              // 6: genpin.v1.Subscriber
+	(*WaitForSetRequest)(nil),       // 7: genpin.v1.WaitForSetRequest
+	(*WaitForSetResponse)(nil),      // 8: genpin.v1.WaitForSetResponse
+	(*ProbeNodesRequest)(nil),       // 9: genpin.v1.ProbeNodesRequest
+	(*ProbeNodesResponse)(nil),      // 10: genpin.v1.ProbeNodesResponse
+	(*SyncCutsRequest)(nil),         // 11: genpin.v1.SyncCutsRequest
+	(*PartitionProgress)(nil),       // 12: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),             // 13: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),         // 14: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),                 // 15: genpin.v1.CutList
+	(*Cut)(nil),                     // 16: genpin.v1.Cut
+	(*PartitionSource)(nil),         // 17: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),            // 18: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),          // 19: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),             // 20: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),         // 21: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),              // 22: genpin.v1.StagedPart
+	(*StreamRecord)(nil),            // 23: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),       // 24: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),            // 25: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),          // 26: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),       // 27: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                   // 28: genpin.v1.Store
+	(*v1.SourceProgress)(nil),       // 29: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),               // 30: genpin.v1.Schema
+	(*v1.Epoch)(nil),                // 31: genpin.v1.Epoch
+	(*v1.Error)(nil),                // 32: genpin.v1.Error
+	(*v1.BackfillState)(nil),        // 33: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),           // 34: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),           // 35: genpin.v1.BackfillPhase
+	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
+	(*v1.WriteSet)(nil),             // 37: genpin.v1.WriteSet
 }
 var file_outbox_peer_proto_depIdxs = []int32{
-	8,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
-	30, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
-	14, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
-	15, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	31, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	31, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
-	18, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	32, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	33, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
-	34, // 9: genpin.v1.CutList.blocker:type_name -> genpin.v1.Error
-	21, // 10: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	30, // 11: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	32, // 12: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	35, // 13: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	19, // 14: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	36, // 15: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	20, // 16: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	30, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	33, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
-	31, // 19: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	31, // 20: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
-	15, // 21: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	30, // 22: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	37, // 23: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	25, // 24: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	24, // 25: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	23, // 26: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	25, // 27: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	37, // 28: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	38, // 29: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
-	39, // 30: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
-	15, // 31: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	28, // 32: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	27, // 33: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	25, // 34: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	24, // 35: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	18, // 36: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	32, // 37: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	35, // 38: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	33, // 39: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
-	13, // 40: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	16, // 41: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	11, // 42: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	9,  // 43: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	6,  // 44: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	4,  // 45: genpin.v1.OutboxPeerService.CompareArchivedCut:input_type -> genpin.v1.CompareArchivedCutRequest
-	0,  // 46: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
-	2,  // 47: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	17, // 48: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	17, // 49: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	12, // 50: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	10, // 51: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	7,  // 52: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	5,  // 53: genpin.v1.OutboxPeerService.CompareArchivedCut:output_type -> genpin.v1.CompareArchivedCutResponse
-	1,  // 54: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
-	3,  // 55: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	48, // [48:56] is the sub-list for method output_type
-	40, // [40:48] is the sub-list for method input_type
+	6,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
+	28, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
+	12, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
+	13, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
+	29, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	29, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
+	16, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	30, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	31, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
+	32, // 9: genpin.v1.CutList.blocker:type_name -> genpin.v1.Error
+	19, // 10: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	28, // 11: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	30, // 12: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	33, // 13: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	17, // 14: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	34, // 15: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	18, // 16: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	28, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	31, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
+	29, // 19: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	29, // 20: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
+	13, // 21: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	28, // 22: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	35, // 23: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	23, // 24: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	22, // 25: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	21, // 26: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	23, // 27: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	35, // 28: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	36, // 29: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
+	37, // 30: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
+	13, // 31: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	26, // 32: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	25, // 33: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	23, // 34: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	22, // 35: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	16, // 36: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	30, // 37: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	33, // 38: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	31, // 39: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
+	11, // 40: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	14, // 41: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	9,  // 42: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	7,  // 43: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	4,  // 44: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	0,  // 45: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
+	2,  // 46: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	15, // 47: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	15, // 48: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	10, // 49: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	8,  // 50: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	5,  // 51: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	1,  // 52: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
+	3,  // 53: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	47, // [47:54] is the sub-list for method output_type
+	40, // [40:47] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -2443,7 +2332,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

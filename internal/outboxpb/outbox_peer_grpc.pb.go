@@ -19,14 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	OutboxPeerService_SyncCuts_FullMethodName           = "/genpin.v1.OutboxPeerService/SyncCuts"
-	OutboxPeerService_ReadCuts_FullMethodName           = "/genpin.v1.OutboxPeerService/ReadCuts"
-	OutboxPeerService_ProbeNodes_FullMethodName         = "/genpin.v1.OutboxPeerService/ProbeNodes"
-	OutboxPeerService_WaitForSet_FullMethodName         = "/genpin.v1.OutboxPeerService/WaitForSet"
-	OutboxPeerService_ListSubscribers_FullMethodName    = "/genpin.v1.OutboxPeerService/ListSubscribers"
-	OutboxPeerService_CompareArchivedCut_FullMethodName = "/genpin.v1.OutboxPeerService/CompareArchivedCut"
-	OutboxPeerService_ClaimEpoch_FullMethodName         = "/genpin.v1.OutboxPeerService/ClaimEpoch"
-	OutboxPeerService_GetMemberOrder_FullMethodName     = "/genpin.v1.OutboxPeerService/GetMemberOrder"
+	OutboxPeerService_SyncCuts_FullMethodName        = "/genpin.v1.OutboxPeerService/SyncCuts"
+	OutboxPeerService_ReadCuts_FullMethodName        = "/genpin.v1.OutboxPeerService/ReadCuts"
+	OutboxPeerService_ProbeNodes_FullMethodName      = "/genpin.v1.OutboxPeerService/ProbeNodes"
+	OutboxPeerService_WaitForSet_FullMethodName      = "/genpin.v1.OutboxPeerService/WaitForSet"
+	OutboxPeerService_ListSubscribers_FullMethodName = "/genpin.v1.OutboxPeerService/ListSubscribers"
+	OutboxPeerService_ClaimEpoch_FullMethodName      = "/genpin.v1.OutboxPeerService/ClaimEpoch"
+	OutboxPeerService_GetMemberOrder_FullMethodName  = "/genpin.v1.OutboxPeerService/GetMemberOrder"
 )
 
 // OutboxPeerServiceClient is the client API for OutboxPeerService service.
@@ -46,9 +45,6 @@ type OutboxPeerServiceClient interface {
 	WaitForSet(ctx context.Context, in *WaitForSetRequest, opts ...grpc.CallOption) (*WaitForSetResponse, error)
 	// ListSubscribers names the store hosts that have subscribed to this node since it started. Gateways call it.
 	ListSubscribers(ctx context.Context, in *ListSubscribersRequest, opts ...grpc.CallOption) (*ListSubscribersResponse, error)
-	// CompareArchivedCut fails with HISTORY_MISMATCH if this node has halted, and halts it if its cuts contradict the archived one.
-	// Store hosts call it before a backup.
-	CompareArchivedCut(ctx context.Context, in *CompareArchivedCutRequest, opts ...grpc.CallOption) (*CompareArchivedCutResponse, error)
 	// ClaimEpoch reads this node's backup location for the sequencer's leader, after a cold start.
 	ClaimEpoch(ctx context.Context, in *ClaimEpochRequest, opts ...grpc.CallOption) (*ClaimEpochResponse, error)
 	// GetMemberOrder returns the order in which this node indexes the members of its set.
@@ -116,16 +112,6 @@ func (c *outboxPeerServiceClient) ListSubscribers(ctx context.Context, in *ListS
 	return out, nil
 }
 
-func (c *outboxPeerServiceClient) CompareArchivedCut(ctx context.Context, in *CompareArchivedCutRequest, opts ...grpc.CallOption) (*CompareArchivedCutResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(CompareArchivedCutResponse)
-	err := c.cc.Invoke(ctx, OutboxPeerService_CompareArchivedCut_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *outboxPeerServiceClient) ClaimEpoch(ctx context.Context, in *ClaimEpochRequest, opts ...grpc.CallOption) (*ClaimEpochResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClaimEpochResponse)
@@ -163,9 +149,6 @@ type OutboxPeerServiceServer interface {
 	WaitForSet(context.Context, *WaitForSetRequest) (*WaitForSetResponse, error)
 	// ListSubscribers names the store hosts that have subscribed to this node since it started. Gateways call it.
 	ListSubscribers(context.Context, *ListSubscribersRequest) (*ListSubscribersResponse, error)
-	// CompareArchivedCut fails with HISTORY_MISMATCH if this node has halted, and halts it if its cuts contradict the archived one.
-	// Store hosts call it before a backup.
-	CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error)
 	// ClaimEpoch reads this node's backup location for the sequencer's leader, after a cold start.
 	ClaimEpoch(context.Context, *ClaimEpochRequest) (*ClaimEpochResponse, error)
 	// GetMemberOrder returns the order in which this node indexes the members of its set.
@@ -194,9 +177,6 @@ func (UnimplementedOutboxPeerServiceServer) WaitForSet(context.Context, *WaitFor
 }
 func (UnimplementedOutboxPeerServiceServer) ListSubscribers(context.Context, *ListSubscribersRequest) (*ListSubscribersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSubscribers not implemented")
-}
-func (UnimplementedOutboxPeerServiceServer) CompareArchivedCut(context.Context, *CompareArchivedCutRequest) (*CompareArchivedCutResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method CompareArchivedCut not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) ClaimEpoch(context.Context, *ClaimEpochRequest) (*ClaimEpochResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClaimEpoch not implemented")
@@ -304,24 +284,6 @@ func _OutboxPeerService_ListSubscribers_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
-func _OutboxPeerService_CompareArchivedCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(CompareArchivedCutRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(OutboxPeerServiceServer).CompareArchivedCut(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: OutboxPeerService_CompareArchivedCut_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(OutboxPeerServiceServer).CompareArchivedCut(ctx, req.(*CompareArchivedCutRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _OutboxPeerService_ClaimEpoch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ClaimEpochRequest)
 	if err := dec(in); err != nil {
@@ -380,10 +342,6 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSubscribers",
 			Handler:    _OutboxPeerService_ListSubscribers_Handler,
-		},
-		{
-			MethodName: "CompareArchivedCut",
-			Handler:    _OutboxPeerService_CompareArchivedCut_Handler,
 		},
 		{
 			MethodName: "ClaimEpoch",

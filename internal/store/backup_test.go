@@ -1,32 +1,24 @@
 package store_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
-	"google.golang.org/grpc/status"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node/nodetest"
-	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/store/shard"
 )
 
-func TestIdleShardReplacesLostBackups(t *testing.T) {
+func TestIdleShardReplacesLostBackupsOnlyInAMarkedLocation(t *testing.T) {
 	f := newFixture(t, genpinv1.Store_STORE_FEATURE, enableFrequentCheckpoints)
 	head := f.AppendRandom(5)
 	f.first.startProcess()
@@ -36,10 +28,15 @@ func TestIdleShardReplacesLostBackups(t *testing.T) {
 
 	directory := filepath.Join(f.Config.DataDirectory, "_backups")
 	require.NoError(t, os.Rename(directory, directory+"-lost"))
+	f.WaitUntil("the backups fail", func() bool { return f.first.getMetric("consecutive_backup_failures", "") >= 2 })
+	require.NoDirExists(t, filepath.Join(directory, f.Config.ClusterID))
+	f.MarkBackupLocation()
 	f.WaitUntil("two new backups exist", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(directory, "*", "*", "*", "*.verified"))
 		return len(paths) == 2
 	})
+
+	f.WaitUntil("the failure count is reset", func() bool { return f.first.getMetric("consecutive_backup_failures", "") == 0 })
 
 	f.SetBackupWriter(f.second.name)
 	f.WaitForReport(f.first.name, "no backup from a former writer", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration == 0 })
@@ -50,9 +47,7 @@ func TestRestartDoesNotPostponeAnOverdueBackup(t *testing.T) {
 	const historyID, checkpointInterval, segmentsPerBackup = 0xa1, 20 * time.Minute, 60
 	f := newFixture(t, genpinv1.Store_STORE_FEATURE, func(config *cluster.Config) { config.Checkpoint.Interval = checkpointInterval })
 	f.SetHistoryID(historyID)
-	archive, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
-	require.NoError(t, err)
-	defer archive.Close()
+	archive := f.MarkBackupLocation().GetArchive(0)
 	listMarkers := func() []string {
 		paths, _ := filepath.Glob(filepath.Join(f.Config.DataDirectory, "_backups", "*", "*", "*", "*.verified"))
 		return paths
@@ -85,72 +80,11 @@ func TestRestartDoesNotPostponeAnOverdueBackup(t *testing.T) {
 	require.Never(t, func() bool { return !slices.Equal(markers, listMarkers()) }, 3*shard.GetBackupPollInterval(checkpointInterval)/2, 50*time.Millisecond)
 }
 
-func TestNoBackupIsWrittenWhileTheOutboxDoesNotMatchItsArchive(t *testing.T) {
+func TestBackupsAreWrittenWhileTheNewestSegmentIsUnreadable(t *testing.T) {
 	const historyID = 0xa1
 	f := newFixture(t, genpinv1.Store_STORE_GRAPH, enableFrequentCheckpoints)
 	f.SetHistoryID(historyID)
-	archive, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
-	require.NoError(t, err)
-	defer archive.Close()
-	require.NoError(t, archive.WriteSegment(t.Context(), backup.Segment{Through: 100, Complete: 100}, nil))
-	// Only the first of the two nodes of set 0 reports the mismatch.
-	f.SetArchivedCutHandler(func(nodeName string, _ *outboxpb.CompareArchivedCutRequest) error {
-		if nodeName != f.Config.Outbox.Sets[0].Nodes[0].Name {
-			return nil
-		}
-		return apierror.New(apierror.HistoryMismatch, "the outbox has halted")
-	})
-	f.AppendRandom(5)
-	f.first.startProcess()
-	f.first.waitForHead()
-	f.SetBackupWriter(f.first.name)
-	f.requireFailedBackups()
-
-	f.SetArchivedCutHandler(func(string, *outboxpb.CompareArchivedCutRequest) error {
-		return status.Error(codes.Unimplemented, "an earlier release")
-	})
-	f.WaitUntil("a backup is written", func() bool { return f.first.getMetric("backups_total", "success") > 0 })
-}
-
-func TestNoBackupIsWrittenToALocationThatWasMountedAfterTheCheck(t *testing.T) {
-	const historyID, ownTerm, otherTerm = 0xa1, 7, 8
-	link, mountPoint, volume := filepath.Join(t.TempDir(), "backups"), t.TempDir(), t.TempDir()
-	require.NoError(t, os.Symlink(mountPoint, link))
-	require.NoError(t, os.Symlink(volume, link+".new"))
-	f := newFixture(t, genpinv1.Store_STORE_GRAPH, func(config *cluster.Config) {
-		enableFrequentCheckpoints(config)
-		config.BackupURL = "file://" + link
-	})
-	f.SetHistoryID(historyID)
-	// The two segments have the same name.
-	for directory, term := range map[string]uint64{mountPoint: ownTerm, volume: otherTerm} {
-		repository, err := backup.OpenSegments(t.Context(), "file://"+directory, f.Config.ClusterID, 0, historyID)
-		require.NoError(t, err)
-		cut := &outboxpb.Cut{HistoryId: historyID, Generation: 1, Term: term}
-		_, err = archive.WriteSegment(t.Context(), repository, &outboxpb.ArchiveSegment{Generations: []*outboxpb.ArchivedGeneration{{Cut: cut}}})
-		require.NoError(t, errors.Join(err, repository.Close()))
-	}
-	f.SetArchivedCutHandler(func(_ string, request *outboxpb.CompareArchivedCutRequest) error {
-		if request.Generation != 1 || request.Term != ownTerm {
-			return apierror.New(apierror.HistoryMismatch, "the outbox has halted")
-		}
-		return os.Rename(link+".new", link)
-	})
-	f.AppendRandom(5)
-	f.first.startProcess()
-	f.first.waitForHead()
-	f.SetBackupWriter(f.first.name)
-	f.requireFailedBackups()
-	require.NoFileExists(t, link+".new")
-}
-
-func TestBackupsResumeWhileTheNewestSegmentStaysUnreadable(t *testing.T) {
-	const historyID = 0xa1
-	f := newFixture(t, genpinv1.Store_STORE_GRAPH, enableFrequentCheckpoints)
-	f.SetHistoryID(historyID)
-	segments, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
-	require.NoError(t, err)
-	defer segments.Close()
+	segments := f.MarkBackupLocation().GetArchive(0)
 	archived := f.AppendRandom(5)
 	require.NoError(t, segments.WriteSegment(t.Context(), backup.Segment{Through: archived, Complete: archived}, nil))
 	paths, err := filepath.Glob(filepath.Join(f.Config.DataDirectory, "_backups", "*", "outbox-0", "*", "*.segment"))
@@ -159,52 +93,10 @@ func TestBackupsResumeWhileTheNewestSegmentStaysUnreadable(t *testing.T) {
 	// A link to itself is listed, and fails every read with ELOOP.
 	require.NoError(t, os.Remove(paths[0]))
 	require.NoError(t, os.Symlink(paths[0], paths[0]))
-	var comparedGeneration atomic.Uint64
-	f.SetArchivedCutHandler(func(_ string, request *outboxpb.CompareArchivedCutRequest) error {
-		comparedGeneration.Store(request.Generation)
-		return nil
-	})
 	f.first.startProcess()
 	f.first.waitForHead()
 	f.SetBackupWriter(f.first.name)
 	f.WaitUntil("a backup is written", func() bool { return f.first.getMetric("backups_total", "success") > 0 })
-	require.NotZero(t, f.first.getMetric("backups_total", "failure"))
-	f.WaitUntil("the failure count is reset", func() bool { return f.first.getMetric("consecutive_backup_failures", "") == 0 })
-	require.Equal(t, archived, comparedGeneration.Load())
-}
-
-func TestMajorityOfSet0OverrulesOneHaltedNode(t *testing.T) {
-	const historyID = 0xa1
-	f := newFixture(t, genpinv1.Store_STORE_GRAPH, func(config *cluster.Config) {
-		enableFrequentCheckpoints(config)
-		// Set 0 takes its third node from set 1.
-		sets := config.Outbox.Sets
-		sets[1].Nodes[0].Set = 0
-		sets[0].Nodes, sets[1].Nodes = append(sets[0].Nodes, sets[1].Nodes[0]), sets[1].Nodes[1:]
-	})
-	f.SetHistoryID(historyID)
-	segments, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
-	require.NoError(t, err)
-	defer segments.Close()
-	archived := f.AppendRandom(5)
-	require.NoError(t, segments.WriteSegment(t.Context(), backup.Segment{Through: archived, Complete: archived}, nil))
-	f.SetArchivedCutHandler(func(nodeName string, _ *outboxpb.CompareArchivedCutRequest) error {
-		if nodeName != f.Config.Outbox.Sets[0].Nodes[0].Name {
-			return nil
-		}
-		return apierror.New(apierror.HistoryMismatch, "the outbox has halted")
-	})
-	f.first.startProcess()
-	f.first.waitForHead()
-	f.SetBackupWriter(f.first.name)
-	f.WaitUntil("a backup is written", func() bool { return f.first.getMetric("backups_total", "success") > 0 })
-}
-
-func (f *fixture) requireFailedBackups() {
-	getBackupCount := func(result string) float64 { return f.first.getMetric("backups_total", result) }
-	f.WaitUntil("two backups were attempted", func() bool { return getBackupCount("success")+getBackupCount("failure") >= 2 })
-	require.Zero(f.t, getBackupCount("success"))
-	f.WaitUntil("the failures count as consecutive", func() bool { return f.first.getMetric("consecutive_backup_failures", "") >= 2 })
 }
 
 func TestEmptyReplicaThatCannotRestoreFailsItsHealthCheck(t *testing.T) {
@@ -230,9 +122,7 @@ func TestOverlappingWritersKeepTheBackupThatTheArchiveReaches(t *testing.T) {
 	const historyID = 0xa1
 	f := newFixture(t, genpinv1.Store_STORE_FEATURE, enableFrequentCheckpoints)
 	f.SetHistoryID(historyID)
-	segments, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
-	require.NoError(t, err)
-	defer segments.Close()
+	segments := f.MarkBackupLocation().GetArchive(0)
 	archived := f.AppendRandom(5)
 	require.NoError(t, segments.WriteSegment(t.Context(), backup.Segment{Through: archived, Complete: archived}, nil))
 	f.first.startProcess()
@@ -241,23 +131,16 @@ func TestOverlappingWritersKeepTheBackupThatTheArchiveReaches(t *testing.T) {
 	f.SetBackupWriter(f.first.name)
 	f.WaitForReport(f.first.name, "two backups of the head", func(report *genpinv1.ReplicaReport) bool { return report.BackupGeneration == archived })
 
-	// Each writer has listed the backups when it calls the outbox.
-	var callCount atomic.Int32
-	gate, openGate := context.WithCancel(t.Context())
-	defer openGate()
-	f.SetArchivedCutHandler(func(nodeName string, _ *outboxpb.CompareArchivedCutRequest) error {
-		if nodeName == f.Config.Outbox.Sets[0].Nodes[0].Name {
-			callCount.Add(1)
-		}
-		<-gate.Done()
-		return nil
-	})
+	// Each writer has listed the backups when it reaches the failpoint.
+	f.first.setPaused(shard.FailpointBackupUpload, true)
+	f.second.setPaused(shard.FailpointBackupUpload, true)
 	f.AppendRandom(5)
 	f.second.waitForHead()
-	f.WaitUntil("the first writer waits for the outbox", func() bool { return callCount.Load() >= 1 })
+	f.first.waitUntilPaused(shard.FailpointBackupUpload)
 	f.SetBackupWriter(f.second.name)
-	f.WaitUntil("both writers wait for the outbox", func() bool { return callCount.Load() >= 2 })
-	openGate()
+	f.second.waitUntilPaused(shard.FailpointBackupUpload)
+	f.first.setPaused(shard.FailpointBackupUpload, false)
+	f.second.setPaused(shard.FailpointBackupUpload, false)
 	f.WaitUntil("both have written a backup", func() bool {
 		return f.first.getMetric("backups_total", "success") == 3 && f.second.getMetric("backups_total", "success") == 1
 	})

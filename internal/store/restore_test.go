@@ -126,9 +126,7 @@ func TestBackupsWaitForTheArchive(t *testing.T) {
 	const historyID = 0xa1
 	f := newFixture(t, genpinv1.Store_STORE_GRAPH, enableFrequentCheckpoints)
 	f.SetHistoryID(historyID)
-	archive, err := backup.OpenSegments(t.Context(), f.Config.BackupURL, f.Config.ClusterID, 0, historyID)
-	require.NoError(t, err)
-	defer archive.Close()
+	archive := f.MarkBackupLocation().GetArchive(0)
 	require.NoError(t, archive.WriteSegment(t.Context(), backup.Segment{Through: 1, Complete: 1}, nil))
 	f.AppendRandom(5)
 	f.first.startProcess()

@@ -26,6 +26,6 @@ protocol, and a restore that reads disks.
 
 The loss of a whole set is outside the fault model, whose bound on this loss holds. An `OpenStream` counts as a write, because it has a cut.
 
-**Tests.** `TestRestoreContinuesUntilTheFirstUnarchivedWriteOfALostSet` in `test/restore`, and `TestAppendsStopWhileAnotherSetIsLost` in `internal/outbox`. `test/knownissues` shows the remainder.
+**Tests.** `TestRestoreContinuesUntilTheFirstUnarchivedWriteOfALostSet` in `test/restore`, and `TestAppendsStopWhileAnotherSetIsLost` in `internal/outbox`. A restore now [reports the remainder, and can keep it](../restore-discards-and-retries.md).
 
 **Cost.** Availability: with several sets, a set without a serving node for 2 s stops all appends, which could not be published anyway. Five health checks a second for each other set.

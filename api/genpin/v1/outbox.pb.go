@@ -1260,6 +1260,8 @@ type OutboxStatus struct {
 	DiskError string `protobuf:"bytes,8,opt,name=disk_error,json=diskError,proto3" json:"disk_error,omitempty"`
 	// Set on the sequencer's leader while it waits for the backup location after a cold start. It has each member's failure.
 	ArchiveError string `protobuf:"bytes,9,opt,name=archive_error,json=archiveError,proto3" json:"archive_error,omitempty"`
+	// Set while this node cannot list the archive, for example because its backup location lacks the marker.
+	BackupLocationError string `protobuf:"bytes,10,opt,name=backup_location_error,json=backupLocationError,proto3" json:"backup_location_error,omitempty"`
 	// The format version at head_generation; 0 means 3.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Set by the sequencer's leader during an upgrade: the nodes that keep format_version from being raised, and the causes.
@@ -1357,6 +1359,13 @@ func (x *OutboxStatus) GetDiskError() string {
 func (x *OutboxStatus) GetArchiveError() string {
 	if x != nil {
 		return x.ArchiveError
+	}
+	return ""
+}
+
+func (x *OutboxStatus) GetBackupLocationError() string {
+	if x != nil {
+		return x.BackupLocationError
 	}
 	return ""
 }
@@ -1607,7 +1616,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"P\n" +
 	"\x16GetOutboxStatusRequest\x126\n" +
-	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xc5\x04\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xf9\x04\n" +
 	"\fOutboxStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12-\n" +
@@ -1618,7 +1627,9 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0fopen_generation\x18\a \x01(\x04R\x0eopenGeneration\x12\x1d\n" +
 	"\n" +
 	"disk_error\x18\b \x01(\tR\tdiskError\x12#\n" +
-	"\rarchive_error\x18\t \x01(\tR\farchiveError\x12%\n" +
+	"\rarchive_error\x18\t \x01(\tR\farchiveError\x122\n" +
+	"\x15backup_location_error\x18\n" +
+	" \x01(\tR\x13backupLocationError\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12W\n" +
 	"\x10upgrade_blockers\x18) \x03(\v2,.genpin.v1.OutboxStatus.UpgradeBlockersEntryR\x0fupgradeBlockers\x1aB\n" +
 	"\x14UpgradeBlockersEntry\x12\x10\n" +

@@ -31,7 +31,6 @@ type copier struct {
 	archives *alignedArchives
 	plan     *plan
 	target   *backup.History
-	terms    *termChecker
 	// historyID is that of target.
 	historyID uint64
 
@@ -112,14 +111,7 @@ func (c *copier) copyObjects(ctx context.Context) error {
 			group.Go(func() error { return c.copyBackup(ctx, shard, selected) })
 		}
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	if shards := c.terms.listMismatchedBackups(); len(shards) > 0 {
-		err := fmt.Errorf("the backups of %d shards have another term than the archive for their generation, as after a rollback of all disks", len(shards))
-		return newBackupDamage(err, c.plan, shards...)
-	}
-	return nil
+	return group.Wait()
 }
 
 func (c *copier) copySegment(ctx context.Context, id segmentID) error {
@@ -128,9 +120,6 @@ func (c *copier) copySegment(ctx context.Context, id segmentID) error {
 		return err
 	}
 	segment = archive.TruncateSegment(segment, c.plan.generation)
-	if err := c.terms.checkSegment(id, segment); err != nil {
-		return err
-	}
 	if id.key.Through >= c.plan.generation {
 		if err := c.archives.addMissingTable(ctx, segment); err != nil {
 			return err
@@ -184,7 +173,7 @@ func (c *copier) copyBackup(ctx context.Context, shard int, selected backup.Back
 		}
 		err = fmt.Errorf("copy the backup of %s shard %d at generation %d: %w", storeName, identity.Shard, selected.Generation, err)
 		if errors.Is(sourceErr, storekit.ErrCorrupt) || backup.IsNotFound(sourceErr) {
-			return newBackupDamage(err, c.plan, shard)
+			return newBackupDamage(err, shard, selected)
 		}
 		return err
 	})
@@ -212,7 +201,6 @@ func (c *copier) rewriteBackup(ctx context.Context, shard int, selected backup.B
 		err := fmt.Errorf("%w: it holds generation %d of history %016x", storekit.ErrCorrupt, state.Generation, state.HistoryId)
 		return err, err
 	}
-	c.terms.recordBackup(shard, state.LastCut)
 	c.recordSchema(state.Control.Schema)
 	state.HistoryId = c.historyID
 	state.Control.OpenGeneration = 0

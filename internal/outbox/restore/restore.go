@@ -108,7 +108,6 @@ func restoreObjects(ctx context.Context, config *cluster.Config, lost *source, o
 	attempt := &copier{
 		config: config, source: lost, archives: aligned, plan: selected, historyID: historyID,
 		target: lost.history.GetRestoreTarget(config.ClusterID, historyID),
-		terms:  newTermChecker(selected.chains, selected.backups),
 	}
 	return attempt.run(ctx)
 }
@@ -125,11 +124,9 @@ func newSegmentDamage(err error, set int, key backup.Segment) error {
 	}}
 }
 
-func newBackupDamage(err error, selected *plan, shards ...int) error {
+func newBackupDamage(err error, shard int, damaged backup.Backup) error {
 	return &damageError{err, func(objects *inventory) {
-		for _, shard := range shards {
-			objects.backups[shard] = slices.DeleteFunc(objects.backups[shard], func(other backup.Backup) bool { return other == selected.backups[shard] })
-		}
+		objects.backups[shard] = slices.DeleteFunc(objects.backups[shard], func(other backup.Backup) bool { return other == damaged })
 	}}
 }
 

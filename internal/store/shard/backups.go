@@ -9,7 +9,6 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/checkpoint"
 )
@@ -109,26 +108,36 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 	}
 }
 
-// openRepository also records the second-newest backup. The caller must close the repository.
-func (s *Shard) openRepository(ctx context.Context, historyID uint64) (*backup.Repository, []backup.Backup, error) {
+// openHistory opens the backup location. The caller must close it.
+func (s *Shard) openHistory(ctx context.Context, historyID uint64) (*backup.History, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
 	defer cancel()
-	repository, err := backup.Open(ctx, s.node.Config.BackupURL, s.Identity, historyID)
+	return backup.OpenHistory(ctx, s.node.Config.BackupURL, s.node.Config.ClusterID, historyID)
+}
+
+// openRepository returns the shard's backups, and the repository that has them. The caller must close that.
+func (s *Shard) openRepository(ctx context.Context, historyID uint64) (*backup.Repository, []backup.Backup, error) {
+	history, err := s.openHistory(ctx, historyID)
 	if err != nil {
 		return nil, nil, err
 	}
+	repository := history.GetBackups(s.Identity)
 	backups, err := s.listBackups(ctx, repository)
 	if err != nil {
-		return nil, nil, errors.Join(err, repository.Close())
+		return nil, nil, errors.Join(err, history.Close())
 	}
 	return repository, backups, nil
 }
 
+// listBackups omits the backups of generations that the replica's lineage has skipped, and records the second-newest.
 func (s *Shard) listBackups(ctx context.Context, repository *backup.Repository) ([]backup.Backup, error) {
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
 	backups, err := repository.ListBackups(ctx)
 	if err != nil {
 		return nil, err
 	}
+	backups = backup.DropSkipped(backups, s.GetView().GetLineage())
 	var secondNewest uint64
 	if len(backups) >= backup.RetainedCount {
 		secondNewest = backups[backup.RetainedCount-1].Generation
@@ -138,13 +147,18 @@ func (s *Shard) listBackups(ctx context.Context, repository *backup.Repository) 
 }
 
 func (s *Shard) updateRepository(current *View, isDue bool) error {
-	repository, backups, err := s.openRepository(current.Lifetime, current.HistoryId)
+	history, err := s.openHistory(current.Lifetime, current.HistoryId)
 	if err != nil {
 		return err
 	}
-	defer repository.Close()
+	defer history.Close()
+	repository := history.GetBackups(s.Identity)
+	backups, err := s.listBackups(current.Lifetime, repository)
+	if err != nil {
+		return err
+	}
 	if !isDue {
-		age, err := s.estimateBackupAge(current, backups)
+		age, err := s.estimateBackupAge(current, history, backups)
 		s.backupSchedule.inheritedTime = time.Now().Add(-age)
 		return err
 	}
@@ -156,13 +170,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	if s.backupGeneration.Load() >= current.Generation || previous.Generation > current.Generation {
 		return nil
 	}
-	if canReplace, err := s.canReplaceBackup(current, previous); err != nil || !canReplace {
-		return err
-	}
-	ctx, cancel := context.WithCancel(current.Lifetime)
-	defer cancel()
-	outboxArchive := archive.New(ctx, s.node.Config, 0)
-	if err := s.checkArchive(ctx, outboxArchive, current.HistoryId); err != nil {
+	if canReplace, err := s.canReplaceBackup(current, history, previous); err != nil || !canReplace {
 		return err
 	}
 	startedAt := time.Now()
@@ -173,10 +181,6 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	defer snapshot.Close()
 	err = repository.WriteBackup(backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, previous, func(output io.Writer) error {
 		defer snapshot.finishReading()
-		// A mount may have replaced the location since the first check. One that does so after this check fails the write.
-		if err := s.checkArchive(ctx, outboxArchive, current.HistoryId); err != nil {
-			return err
-		}
 		s.node.Faults.Reach(FailpointBackupUpload)
 		return checkpoint.Write(snapshot.ctx, output, s.Identity, snapshot, &checkpoint.Pacer{})
 	}, snapshot.timer.restart)
@@ -196,10 +200,10 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 
 // estimateBackupAge returns for how long the cluster has changed since the first of backups, or since its start if backups is empty.
 // It counts the segments of set 0, because no monotonic clock spans a restart.
-func (s *Shard) estimateBackupAge(current *View, backups []backup.Backup) (age time.Duration, _ error) {
+func (s *Shard) estimateBackupAge(current *View, history *backup.History, backups []backup.Backup) (age time.Duration, _ error) {
 	ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
 	defer cancel()
-	segments, err := backup.ListArchive(ctx, s.node.Config, 0, current.HistoryId)
+	segments, err := history.GetArchive(0).ListSegments(ctx)
 	for _, segment := range segments {
 		if len(backups) == 0 || segment.Through > backups[0].Generation {
 			age += backup.ComputeArchiveInterval(s.node.Config.Checkpoint.Interval)
@@ -210,12 +214,12 @@ func (s *Shard) estimateBackupAge(current *View, backups []backup.Backup) (age t
 
 // canReplaceBackup reports whether the archive reaches previous, so that the next backup may remove the older ones.
 // Without a backup that it reaches, a lost cluster could not be restored.
-func (s *Shard) canReplaceBackup(current *View, previous backup.Backup) (bool, error) {
+func (s *Shard) canReplaceBackup(current *View, history *backup.History, previous backup.Backup) (bool, error) {
 	if previous.Generation == 0 {
 		return true, nil
 	}
 	ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
 	defer cancel()
-	archived, err := backup.FindArchivedGeneration(ctx, s.node.Config, current.HistoryId)
+	archived, err := history.FindArchivedGeneration(ctx, len(s.node.Config.Outbox.Sets), current.GetLineage())
 	return archived >= previous.Generation, err
 }

@@ -78,9 +78,8 @@ type Shard struct {
 	endLifetime context.CancelFunc
 	// lacksOtherSource is set while neither the outbox nor a backup has given the replica its data. It belongs to Run.
 	lacksOtherSource bool
-	// backupSchedule and segmentFailure belong to the caller of UpdateBackups.
+	// backupSchedule belongs to the caller of UpdateBackups.
 	backupSchedule backupSchedule
-	segmentFailure segmentFailure
 }
 
 // New returns a shard that is restoring until Run has loaded backend.

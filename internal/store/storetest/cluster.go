@@ -13,10 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
-	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 const (
@@ -68,6 +68,7 @@ func NewCluster(t testing.TB, store genpinv1.Store, configure func(*cluster.Conf
 	if configure != nil {
 		configure(c.Config)
 	}
+	c.MarkBackupLocation()
 	for _, spec := range c.Config.GetStore(c.Kind).Replicas {
 		c.Replicas = append(c.Replicas, spec.Name)
 	}
@@ -75,7 +76,6 @@ func NewCluster(t testing.TB, store genpinv1.Store, configure func(*cluster.Conf
 	for _, spec := range c.Config.ListOutboxNodes() {
 		nodetest.StartServices(t, c.Config, spec.Name, func(n *node.Node) {
 			genpinv1.RegisterSubscriptionServiceServer(n.GRPC, &fakeOutbox{cluster: c, spec: spec})
-			outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &fakeOutboxPeer{cluster: c, name: spec.Name})
 		})
 	}
 	for _, spec := range c.Config.Coordinators {
@@ -119,6 +119,19 @@ func (c *Cluster) updateState(change func()) {
 // SetHistoryID makes the outbox and the coordinators claim another history.
 func (c *Cluster) SetHistoryID(historyID uint64) {
 	c.updateState(func() { c.historyID = historyID })
+	c.MarkBackupLocation()
+}
+
+// MarkBackupLocation writes the marker of the current history, as the creation of a cluster does, and returns its objects.
+func (c *Cluster) MarkBackupLocation() *backup.History {
+	c.mutex.Lock()
+	historyID := c.historyID
+	c.mutex.Unlock()
+	history, err := backup.OpenHistory(c.t.Context(), c.Config.BackupURL, c.Config.ClusterID, historyID)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { require.NoError(c.t, history.Close()) })
+	require.NoError(c.t, history.WriteMarker(c.t.Context()))
+	return history
 }
 
 // WaitUntil polls isSatisfied, and fails the test if it stays false.

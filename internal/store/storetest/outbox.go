@@ -1,7 +1,6 @@
 package storetest
 
 import (
-	"context"
 	"slices"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
 // maxResponseGenerations differs between the sets, so that their responses end at different generations.
@@ -33,11 +31,10 @@ const (
 type outboxState struct {
 	behaviors map[string]OutboxBehavior
 	// subscribed holds the node of each set that was subscribed to last.
-	subscribed         map[int]string
-	subscriptionCount  int
-	trimmed            uint64
-	withheldReplica    string
-	compareArchivedCut func(nodeName string, request *outboxpb.CompareArchivedCutRequest) error
+	subscribed        map[int]string
+	subscriptionCount int
+	trimmed           uint64
+	withheldReplica   string
 }
 
 // SetOutboxBehavior changes the behavior of the named nodes.
@@ -168,26 +165,4 @@ func (c *Cluster) selectMutations(encoded []byte, shard uint32) []byte {
 		c.t.Errorf("decode logged mutations: %v", err)
 	}
 	return c.encodeMutations(slices.DeleteFunc(list.Mutations, func(mutation *genpinv1.Mutation) bool { return c.GetKeyShard(mutation.Key) != shard }))
-}
-
-// SetArchivedCutHandler sets the function that gives the result of CompareArchivedCut on every node.
-func (c *Cluster) SetArchivedCutHandler(handler func(nodeName string, request *outboxpb.CompareArchivedCutRequest) error) {
-	c.updateState(func() { c.outbox.compareArchivedCut = handler })
-}
-
-type fakeOutboxPeer struct {
-	outboxpb.UnimplementedOutboxPeerServiceServer
-	cluster *Cluster
-	name    string
-}
-
-func (p *fakeOutboxPeer) CompareArchivedCut(_ context.Context, request *outboxpb.CompareArchivedCutRequest) (*outboxpb.CompareArchivedCutResponse, error) {
-	p.cluster.mutex.Lock()
-	handler := p.cluster.outbox.compareArchivedCut
-	p.cluster.mutex.Unlock()
-	var err error
-	if handler != nil {
-		err = handler(p.name, request)
-	}
-	return &outboxpb.CompareArchivedCutResponse{}, err
 }

@@ -1,4 +1,4 @@
-package outbox
+package archiver
 
 import (
 	"github.com/bilmora/genpin/internal/archive"
@@ -11,21 +11,21 @@ const streamReadAheadBytes = 1 << 20
 
 // streamChangeReader reads what the entries of one partition do to its streams, for consecutive generations.
 type streamChangeReader struct {
-	member     *partitionMember
+	partition  Partition
 	nextOffset uint64
 	// buffered are the changes before nextOffset that no generation has received yet, in log order.
 	buffered []*outboxpb.StreamChange
 }
 
 // newStreamChangeReader returns a reader that begins after the cut previous.
-func newStreamChangeReader(member *partitionMember, previous *outboxpb.Cut) *streamChangeReader {
-	return &streamChangeReader{member: member, nextOffset: outboxpb.GetCoveredOffset(previous, member.index) + 1}
+func newStreamChangeReader(partition Partition, previous *outboxpb.Cut) *streamChangeReader {
+	return &streamChangeReader{partition: partition, nextOffset: outboxpb.GetCoveredOffset(previous, partition.Index) + 1}
 }
 
 // addChanges adds the last change of each stream to generation. It reads ahead at most to lastCut.
 func (r *streamChangeReader) addChanges(generation *outboxpb.ArchivedGeneration, lastCut *outboxpb.Cut) error {
-	coveredOffset := outboxpb.GetCoveredOffset(generation.Cut, r.member.index)
-	lastOffset := outboxpb.GetCoveredOffset(lastCut, r.member.index)
+	coveredOffset := outboxpb.GetCoveredOffset(generation.Cut, r.partition.Index)
+	lastOffset := outboxpb.GetCoveredOffset(lastCut, r.partition.Index)
 	changeIndexes := map[string]int{}
 	for {
 		for ; len(r.buffered) > 0 && r.buffered[0].Offset <= coveredOffset; r.buffered = r.buffered[1:] {
@@ -41,13 +41,13 @@ func (r *streamChangeReader) addChanges(generation *outboxpb.ArchivedGeneration,
 			return nil
 		}
 		var err error
-		if r.nextOffset, err = entry.VisitLog(r.member.group, r.nextOffset, lastOffset, streamReadAheadBytes, r.bufferEntry); err != nil {
+		if r.nextOffset, err = entry.VisitLog(r.partition.Group, r.nextOffset, lastOffset, streamReadAheadBytes, r.bufferEntry); err != nil {
 			return err
 		}
 	}
 }
 
 func (r *streamChangeReader) bufferEntry(offset uint64, decoded *entry.Entry) error {
-	r.buffered = append(r.buffered, archive.ListStreamChanges(r.member.index, offset, &decoded.Header)...)
+	r.buffered = append(r.buffered, archive.ListStreamChanges(r.partition.Index, offset, &decoded.Header)...)
 	return nil
 }

@@ -1,9 +1,7 @@
-package outbox
+package archiver
 
 import (
 	"time"
-
-	"github.com/bilmora/genpin/internal/backup"
 )
 
 // stallDetector decides when a node writes the archive in place of a selected writer that serves but archives nothing,
@@ -22,27 +20,11 @@ type stallDetector struct {
 // substitutionTimeoutFactor makes a lasting fault count a failure in every window of the alert GenpinArchiveFailing.
 const substitutionTimeoutFactor = 3
 
-// findGaplessEnd returns where the part of the archive that the backups need ends or has its first gap. A writer cannot fill a gap
-// that it left while it saw another location, because it has trimmed its log; the other nodes have not.
-func findGaplessEnd(segments backup.Segments, trimGeneration uint64) uint64 {
-	if len(segments) == 0 {
-		return 0
-	}
-	// An archive that begins after an upgrade may lack the trim generation itself.
-	first := max(max(trimGeneration, 1)-1, min(segments[0].After, trimGeneration))
-	return min(segments.GetEnd(), max(first, segments.FindChain(first).GetEnd()))
-}
-
-// findArchivedGeneration ignores segments that are missing before headTrimGeneration, because the writer may confirm that
-// generation, and remove them, while this node still has an older confirmedTrimGeneration.
-func findArchivedGeneration(segments backup.Segments, confirmedTrimGeneration, headTrimGeneration uint64) uint64 {
-	return findGaplessEnd(segments, max(confirmedTrimGeneration, headTrimGeneration))
-}
-
 // observeListing reports whether a substitution begins.
 func (d *stallDetector) observeListing(end, available uint64, now time.Time) bool {
 	if end != d.end || end >= available || d.isSubstituting(now) {
-		d.end, d.stallTime = end, time.Time{}
+		d.end = end
+		d.stallTime = time.Time{}
 	}
 	switch {
 	case end >= available || d.isSubstituting(now):
@@ -58,8 +40,8 @@ func (d *stallDetector) observeListing(end, available uint64, now time.Time) boo
 func (d *stallDetector) isSubstituting(now time.Time) bool { return now.Before(d.substitutionEnd) }
 
 const (
-	// A segment has at most its limit in these bounds, or else one generation.
-	minSegmentLimit = 4 << 20
+	// MinSegmentLimit and maxSegmentLimit bound the size limit of a segment, which only a single generation may exceed.
+	MinSegmentLimit = 4 << 20
 	maxSegmentLimit = 32 << 20
 	// maxSegmentGrowth bounds the ratio of the limit to the previous segment, because buffers hide the rate of a small upload.
 	maxSegmentGrowth = 4
@@ -69,5 +51,5 @@ const (
 // The other nodes would take a longer upload for a stall, and their copies would slow a shared link further.
 func (d *stallDetector) computeSegmentLimit(previousBytes int, previousDuration time.Duration) int {
 	growth := min(d.timeout.Seconds()/3/previousDuration.Seconds(), maxSegmentGrowth)
-	return min(max(int(float64(previousBytes)*growth), minSegmentLimit), maxSegmentLimit)
+	return min(max(int(float64(previousBytes)*growth), MinSegmentLimit), maxSegmentLimit)
 }
