@@ -21,7 +21,9 @@ import (
 
 const (
 	randomFaultDuration = 30 * time.Second
-	maxSyncDelay        = 300 * time.Millisecond
+	// A transaction that spans generations costs as much CPU time as several seconds of the other load.
+	frequentSpanInterval = 6 * time.Second
+	maxSyncDelay         = 300 * time.Millisecond
 	// randomLabel separates the choice of the cluster from the other uses of the seed.
 	randomLabel = 0xc1 << 56
 )
@@ -50,6 +52,9 @@ func RunRandomFaults(t *testing.T, platform *Platform) *checker.Report {
 	options := audit.Options{
 		Directory: platform.Directory, Seed: platform.Seed, Duration: randomFaultDuration,
 		RecoveryTimeout: RecoveryTimeout, Workload: DefaultWorkload,
+	}
+	if random.IntN(3) == 0 {
+		options.Workload.SpanInterval = frequentSpanInterval
 	}
 	t.Logf("%+v, has sites: %v, initial load: %v, TLS: %v", local.Shape, hasSites, local.IsInitialLoad, local.UsesTLS)
 	require.NoError(t, audit.RecordLocal(t.Context(), local, options))

@@ -25,6 +25,8 @@ type checker struct {
 	header history.Header
 	// decodeError is the first message that could not be decoded.
 	decodeError error
+	// wrongDisks holds the times in which an outbox set had only wrong disks.
+	wrongDisks []interval
 
 	writes  map[string]*write
 	reads   []*read
@@ -70,9 +72,9 @@ func Check(recorded *history.History) (*Report, error) {
 	for _, fault := range recorded.Faults {
 		c.FaultCounts[fault.Kind]++
 	}
-	wrongDisks := listWrongDiskIntervals(recorded.Faults)
+	c.wrongDisks = listWrongDiskIntervals(recorded.Faults)
 	for _, call := range recorded.Calls {
-		if err := cmp.Or(c.indexCall(acceptHalt(call, wrongDisks)), c.decodeError); err != nil {
+		if err := cmp.Or(c.indexCall(call), c.decodeError); err != nil {
 			return nil, fmt.Errorf("%s: %w", describeCall(call), err)
 		}
 	}
@@ -175,6 +177,8 @@ func (c *checker) checkError(call *history.Call) {
 		isDocumented = slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, failure.Code)
 	case "CLUSTER_CLOSED":
 		isDocumented = failure.Code == codes.FailedPrecondition && c.header.IsInitialLoad
+	case "HISTORY_MISMATCH":
+		isDocumented = failure.Code == codes.DataLoss && c.mayMeetHalt(call)
 	case "STREAM_NOT_FOUND":
 		isDocumented = failure.Code == codes.NotFound && call.Method == history.DeleteStream
 	case "INVALID_ARGUMENT":

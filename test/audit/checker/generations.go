@@ -105,7 +105,7 @@ func (c *checker) checkGenerations(applied []*write) {
 		if commitTime, isFromSource := c.sourceCommitTimes[w.marker]; isFromSource {
 			sourceGenerations.addPoint(commitTime, w.generation)
 		}
-		if w.receipt != nil {
+		if w.receipt != nil || w.isAcknowledgedChunk() {
 			acknowledgedGenerations.addPoint(w.acknowledged, w.generation)
 		}
 	}

@@ -2,9 +2,8 @@ package checker
 
 import (
 	"math"
+	"slices"
 	"time"
-
-	"google.golang.org/grpc/codes"
 
 	"github.com/bilmora/genpin/test/audit/history"
 )
@@ -24,19 +23,10 @@ func listWrongDiskIntervals(faults []*history.Fault) (intervals []interval) {
 	return intervals
 }
 
-// acceptHalt returns call, with an unknown outcome if it met the documented halt of an outbox on wrong disks. Those know
-// nothing of earlier attempts, and reads do not depend on them.
-func acceptHalt(call *history.Call, wrongDisks []interval) *history.Call {
-	isHalt := call.Error != nil && call.Error.Reason == "HISTORY_MISMATCH" && call.Error.Code == codes.DataLoss
-	if !isHalt || call.Method == history.GetContext || call.Method == history.Probe {
-		return call
-	}
-	for _, period := range wrongDisks {
-		if call.Received >= period.start && call.Sent <= period.end {
-			accepted := *call
-			accepted.Error = &history.Error{Code: codes.Unavailable, Message: call.Error.Message}
-			return &accepted
-		}
-	}
-	return call
+// mayMeetHalt reports whether call needs the outbox, and overlaps a time in which that had wrong disks.
+func (c *checker) mayMeetHalt(call *history.Call) bool {
+	isRead := call.Method == history.GetContext || call.Method == history.Probe
+	return !isRead && slices.ContainsFunc(c.wrongDisks, func(period interval) bool {
+		return call.Received >= period.start && call.Sent <= period.end
+	})
 }

@@ -41,6 +41,8 @@ type write struct {
 	generation uint64
 }
 
+func (w *write) isAcknowledgedChunk() bool { return w.chunk != nil && w.isAcknowledged }
+
 func findMarker(events []*genpinv1.Event) string {
 	for _, event := range events {
 		if id := cmp.Or(event.GetPutNode().GetId(), event.GetPutFeatures().GetEntityId(), event.GetPutDocument().GetId()); strings.HasPrefix(id, history.MarkerPrefix) {
@@ -200,10 +202,13 @@ func compareWrites(a, b *write) int {
 
 // checkCausality checks that the order of application agrees with real time and with source positions.
 func (c *checker) checkCausality(applied []*write) {
-	var acknowledgedIndexes timeline
+	// A chunk follows the transactions of its generation, so only its generation is compared.
+	var acknowledgedIndexes, chunkGenerations timeline
 	for index, w := range applied {
 		if w.receipt != nil {
 			acknowledgedIndexes.addPoint(w.acknowledged, uint64(index))
+		} else if w.isAcknowledgedChunk() {
+			chunkGenerations.addPoint(w.acknowledged, w.generation)
 		}
 	}
 	lastOffsets := map[uint32]uint64{}
@@ -215,6 +220,10 @@ func (c *checker) checkCausality(applied []*write) {
 		if earlier := applied[acknowledgedIndexes.getMaximumBefore(w.submitted)]; compareWrites(earlier, w) > 0 {
 			c.addViolation(Causality, "%s of generation %d was acknowledged at %v, before %s of generation %d was submitted at %v",
 				earlier.marker, earlier.generation, earlier.acknowledged, w.marker, w.generation, w.submitted)
+		}
+		if generation := chunkGenerations.getMaximumBefore(w.submitted); generation > w.generation {
+			c.addViolation(Causality, "a chunk of generation %d was acknowledged before %s of generation %d was submitted at %v",
+				generation, w.marker, w.generation, w.submitted)
 		}
 		if w.receipt != nil && !w.receipt.IsUpperBound {
 			if last := lastOffsets[w.receipt.Partition]; w.receipt.Offset < last {

@@ -67,6 +67,8 @@ type Error struct {
 	Reason   string
 	Message  string
 	Metadata map[string]string
+	// IsOutcomeUnknown is set if a client library says that an earlier attempt of the call may have taken effect.
+	IsOutcomeUnknown bool
 }
 
 func (e *Error) Error() string {
@@ -75,7 +77,7 @@ func (e *Error) Error() string {
 
 // IsRefusal reports whether the API documents that the call changed nothing.
 func (e *Error) IsRefusal() bool {
-	return e.Reason != "" && e.Code != codes.Unavailable && e.Code != codes.DeadlineExceeded && e.Code != codes.Canceled
+	return !e.IsOutcomeUnknown && e.Reason != "" && e.Code != codes.Unavailable && e.Code != codes.DeadlineExceeded && e.Code != codes.Canceled
 }
 
 // Call is one attempt of one request.

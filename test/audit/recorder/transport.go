@@ -3,6 +3,7 @@ package recorder
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	genpin "github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
@@ -174,6 +176,7 @@ func convertError(err error) *history.Error {
 		converted = status.FromContextError(err)
 	}
 	failure := &history.Error{Code: converted.Code(), Message: converted.Message()}
+	failure.IsOutcomeUnknown = errors.Is(err, genpin.ErrOutcomeUnknown)
 	for _, detail := range converted.Details() {
 		if info, ok := detail.(*errdetails.ErrorInfo); ok {
 			failure.Reason, failure.Metadata = info.Reason, info.Metadata
