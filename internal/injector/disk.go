@@ -57,7 +57,9 @@ func (i *Injector) HasDiskCopy(name string) bool {
 }
 
 // RemoveDiskCopy frees the result of CopyDisk, if there is one.
-func (i *Injector) RemoveDiskCopy(name string) error { return os.RemoveAll(i.getCopyDirectory(name).path) }
+func (i *Injector) RemoveDiskCopy(name string) error {
+	return os.RemoveAll(i.getCopyDirectory(name).path)
+}
 
 // RestoreDisk replaces subdirectory of a node's data directory, or all of it for "", with that of CopyDisk.
 func (i *Injector) RestoreDisk(name, subdirectory string) error {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 
@@ -81,9 +82,10 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"refused but applied": {failStep("unknown outcome", codes.ResourceExhausted, "OVERLOADED", nil)},
 	},
 	checker.Causality: {
-		"across partitions": {replaceText("other partition", "generation: 4", "generation: 1"), replaceStep(buildMarkerScan(4, 1))},
-		"unknown outcome":   {replaceStep(buildMarkerScan(5, 1))},
-		"gap in a stream":   {replaceText("second append", "first_sequence: 2", "first_sequence: 7"), replaceText("retry", "first_sequence: 2", "first_sequence: 7")},
+		"across partitions":    {replaceText("other partition", "generation: 4", "generation: 1"), replaceStep(buildMarkerScan(4, 1))},
+		"unknown outcome":      {replaceStep(buildMarkerScan(5, 1))},
+		"chunk before its cut": {replaceStep(buildMarkerScan(6, 13))},
+		"gap in a stream":      {replaceText("second append", "first_sequence: 2", "first_sequence: 7"), replaceText("retry", "first_sequence: 2", "first_sequence: 7")},
 	},
 	checker.ExactSearch: {
 		"missing document":   {replaceText("old read", documentB, documentC)},
@@ -150,8 +152,9 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"old epoch accepted":         {clearFailure("restored epoch")},
 	},
 	checker.Errors: {
-		"internal error": {failStep("store error", codes.Internal, "INTERNAL", nil)},
-		"wrong code":     {failStep("expired lease", codes.Unavailable, "LEASE_EXPIRED", nil)},
+		"internal error":          {failStep("store error", codes.Internal, "INTERNAL", nil)},
+		"halt on the right disks": {failStep("fenced append", codes.DataLoss, "HISTORY_MISMATCH", nil)},
+		"wrong code":              {failStep("expired lease", codes.Unavailable, "LEASE_EXPIRED", nil)},
 	},
 }
 
@@ -179,6 +182,21 @@ func TestRejectsEachViolation(t *testing.T) {
 					t.Errorf("the checker found no violation of %s:\n%s", entry.Promise, report)
 				}
 			})
+		}
+	}
+}
+
+func TestAcceptsHaltOnlyOnWrongDisks(t *testing.T) {
+	steps := buildValidSteps()
+	failStep("fenced append", codes.DataLoss, "HISTORY_MISMATCH", nil)(t, steps)
+	for endSecond, expectedCount := range map[time.Duration]int{9: 1, 11: 0} {
+		recorded := buildHistory(t, steps)
+		recorded.Faults = []*history.Fault{
+			{Time: 8 * time.Second, Kind: history.WrongOutboxDisks},
+			{Time: endSecond * time.Second, Kind: history.RightOutboxDisks},
+		}
+		if count := checkHistory(t, recorded).CountViolations(); count != expectedCount {
+			t.Errorf("with wrong disks until second %d there are %d violations, expected %d", endSecond, count, expectedCount)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (p *goProducer) submitUntilEnd(ctx, load context.Context, stream string, in
 	if p.Producer, err = p.goClient.OpenProducer(ctx, stream); err != nil {
 		return err
 	}
-	defer p.Producer.Close()
+	defer p.Close()
 	p.state = p.GetResumeState()
 	for sequence := p.state.NextSequence; p.pause(load, intervalCount); sequence++ {
 		if err := submit(p, ctx, sequence); err != nil {
