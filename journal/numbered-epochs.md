@@ -54,7 +54,9 @@ empty cut could be archived from disks that are then refused, and the right ones
 | **Record, then propose** | One commit, in series | Resumes at once, also after a power loss in which a shard is lost |
 
 The last also removed the provisional records and the hold of an unknown span. Publication now needs set 0. Without it
-there are no new generations either, so only those in flight wait. Between sites it adds a round trip to visibility,
+there are no new generations either, so only those in flight wait. The median from an append to its session's read was
+7.8, 7.5 and 8.1 ms before, and 9.7, 8.2 and 11.8 ms after, in alternating runs of 250 writes on one machine with a load
+average above 50. Between sites it adds a round trip to visibility,
 and nothing to a read. Below format version 4 nothing is recorded, and the first option applies.
 
 ## What assumed consecutive numbers
@@ -72,6 +74,12 @@ and nothing to a read. Below format version 4 nothing is recorded, and the first
 | The benchmark's checker | Tried every number of a range after a mismatch |
 | JSON | 64-bit integers are strings. Metrics and JavaScript are exact below epoch 8,192 |
 | The clients' sessions | Kept only the highest token, so a receipt of the new epoch hid a discarded one. They keep each token that is not within 2²⁴ of a later one, until a read has checked it |
+
+## Tests
+
+`test/simulation/rollback_test.go` has the scenarios, and `TestRandomRollbacks` mixes them; 40 of its seeds passed. Each of
+six mutations fails at least one: no random offset, no session check, no check of a replica's reads, no recorded bound, no
+comparison in the inbox, and no check of a backup.
 
 ## Limits
 

@@ -9,7 +9,6 @@
 package storekit
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -114,7 +113,6 @@ func AdvanceState(state *genpinv1.ReplicaState, batch *genpinv1.CommitBatch) *ge
 		Generation: batch.ThroughGeneration,
 		Floor:      batch.Floor,
 		Control:    state.Control,
-		LastCut:    cmp.Or(batch.LastCut, state.LastCut),
 	}
 	for _, slice := range batch.Slices {
 		if slice.Control != nil {

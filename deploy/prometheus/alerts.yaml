@@ -82,4 +82,4 @@ groups:
       - alert: GenpinAppendsRefused
         expr: genpin_outbox_refusing_appends == 1
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} refuses appends: its disk is nearly full, it has halted, it waits for backup_url, or another set is down"}
+        annotations: {summary: "{{ $labels.instance }} refuses appends: its disk is nearly full, it has the wrong disks, it waits for backup_url, or another set is down"}

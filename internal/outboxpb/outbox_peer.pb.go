@@ -902,8 +902,6 @@ type Cut struct {
 	EndedNameHashes []uint64 `protobuf:"fixed64,19,rep,packed,name=ended_name_hashes,json=endedNameHashes,proto3" json:"ended_name_hashes,omitempty"`
 	// LogPosition.term for each element of offsets, or empty if none is known.
 	Terms []uint64 `protobuf:"varint,20,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	// The Raft term of the sequencer in which the cut was proposed, or 0. Unlike epoch, it differs between two continuations of one disk.
-	Term uint64 `protobuf:"varint,21,opt,name=term,proto3" json:"term,omitempty"`
 	// The cluster's format version, which never decreases; 0 means 3. See package format.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The lineage of generation. Set if changed_stores is not empty, which it is in the first cut of an epoch.
@@ -1082,13 +1080,6 @@ func (x *Cut) GetTerms() []uint64 {
 		return x.Terms
 	}
 	return nil
-}
-
-func (x *Cut) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
 }
 
 func (x *Cut) GetFormatVersion() uint32 {
@@ -2083,7 +2074,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
 	"headSchema\x123\n" +
 	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\x12*\n" +
-	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xf3\a\n" +
+	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xe5\a\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2109,11 +2100,10 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x125\n" +
 	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\x12*\n" +
 	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\x12\x14\n" +
-	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12\x12\n" +
-	"\x04term\x18\x15 \x01(\x04R\x04term\x12%\n" +
+	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication\"\x97\x01\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\x15\x10\x16\"\x97\x01\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\x123\n" +

@@ -265,9 +265,7 @@ type ReplicaState struct {
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	Floor      uint64                 `protobuf:"varint,3,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The control in effect after generation.
-	Control *StoreControl `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
-	// Optional: the newest applied generation whose term is known.
-	LastCut       *CutIdentity `protobuf:"bytes,5,opt,name=last_cut,json=lastCut,proto3" json:"last_cut,omitempty"`
+	Control       *StoreControl `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -330,76 +328,6 @@ func (x *ReplicaState) GetControl() *StoreControl {
 	return nil
 }
 
-func (x *ReplicaState) GetLastCut() *CutIdentity {
-	if x != nil {
-		return x.LastCut
-	}
-	return nil
-}
-
-// CutIdentity distinguishes generations with the same number and history id, which an outbox on old disks creates.
-type CutIdentity struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
-	// The Raft term of the sequencer that created the generation.
-	Term uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// Optional: the terms of the generations from the replica's floor through generation.
-	Terms         []*TermRange `protobuf:"bytes,3,rep,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *CutIdentity) Reset() {
-	*x = CutIdentity{}
-	mi := &file_genpin_v1_checkpoint_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *CutIdentity) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*CutIdentity) ProtoMessage() {}
-
-func (x *CutIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_checkpoint_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use CutIdentity.ProtoReflect.Descriptor instead.
-func (*CutIdentity) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_checkpoint_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *CutIdentity) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *CutIdentity) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *CutIdentity) GetTerms() []*TermRange {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
 // CommitBatch is the unit that a replica commits, and a record of its commit log. It covers the generations in
 // (after_generation, through_generation], which may be none.
 type CommitBatch struct {
@@ -412,16 +340,14 @@ type CommitBatch struct {
 	// Ascending, with the slices of all outbox sets merged.
 	Slices []*GenerationSlice `protobuf:"bytes,5,rep,name=slices,proto3" json:"slices,omitempty"`
 	// Absent in the log records of a format 1 directory, which holds one shard.
-	Shard *uint32 `protobuf:"varint,6,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
-	// That of through_generation. Absent if the batch covers no generation, or the outbox has sent no term.
-	LastCut       *CutIdentity `protobuf:"bytes,7,opt,name=last_cut,json=lastCut,proto3" json:"last_cut,omitempty"`
+	Shard         *uint32 `protobuf:"varint,6,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitBatch) Reset() {
 	*x = CommitBatch{}
-	mi := &file_genpin_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_genpin_v1_checkpoint_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +359,7 @@ func (x *CommitBatch) String() string {
 func (*CommitBatch) ProtoMessage() {}
 
 func (x *CommitBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_checkpoint_proto_msgTypes[6]
+	mi := &file_genpin_v1_checkpoint_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +372,7 @@ func (x *CommitBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitBatch.ProtoReflect.Descriptor instead.
 func (*CommitBatch) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_checkpoint_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_checkpoint_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitBatch) GetHistoryId() uint64 {
@@ -491,13 +417,6 @@ func (x *CommitBatch) GetShard() uint32 {
 	return 0
 }
 
-func (x *CommitBatch) GetLastCut() *CutIdentity {
-	if x != nil {
-		return x.LastCut
-	}
-	return nil
-}
-
 var File_genpin_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_checkpoint_proto_rawDesc = "" +
@@ -521,7 +440,7 @@ const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"\x05store\x18\x02 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
-	"shardCount\"\xc9\x01\n" +
+	"shardCount\"\x9c\x01\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1e\n" +
@@ -529,14 +448,7 @@ const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x121\n" +
-	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrol\x121\n" +
-	"\blast_cut\x18\x05 \x01(\v2\x16.genpin.v1.CutIdentityR\alastCut\"m\n" +
-	"\vCutIdentity\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\x12*\n" +
-	"\x05terms\x18\x03 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\xa8\x02\n" +
+	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrolJ\x04\b\x05\x10\x06\"\xfb\x01\n" +
 	"\vCommitBatch\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
@@ -544,9 +456,8 @@ const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"\x12through_generation\x18\x03 \x01(\x04R\x11throughGeneration\x12\x14\n" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x122\n" +
 	"\x06slices\x18\x05 \x03(\v2\x1a.genpin.v1.GenerationSliceR\x06slices\x12\x19\n" +
-	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01\x121\n" +
-	"\blast_cut\x18\a \x01(\v2\x16.genpin.v1.CutIdentityR\alastCutB\b\n" +
-	"\x06_shard2f\n" +
+	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
+	"\x06_shardJ\x04\b\a\x10\b2f\n" +
 	"\x11CheckpointService\x12Q\n" +
 	"\x0fFetchCheckpoint\x12!.genpin.v1.FetchCheckpointRequest\x1a\x19.genpin.v1.CheckpointData0\x01B2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
@@ -562,36 +473,31 @@ func file_genpin_v1_checkpoint_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_checkpoint_proto_rawDescData
 }
 
-var file_genpin_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_genpin_v1_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_genpin_v1_checkpoint_proto_goTypes = []any{
 	(*FetchCheckpointRequest)(nil), // 0: genpin.v1.FetchCheckpointRequest
 	(*CheckpointData)(nil),         // 1: genpin.v1.CheckpointData
 	(*CheckpointHeader)(nil),       // 2: genpin.v1.CheckpointHeader
 	(*ShardIdentity)(nil),          // 3: genpin.v1.ShardIdentity
 	(*ReplicaState)(nil),           // 4: genpin.v1.ReplicaState
-	(*CutIdentity)(nil),            // 5: genpin.v1.CutIdentity
-	(*CommitBatch)(nil),            // 6: genpin.v1.CommitBatch
-	(Store)(0),                     // 7: genpin.v1.Store
-	(*StoreControl)(nil),           // 8: genpin.v1.StoreControl
-	(*TermRange)(nil),              // 9: genpin.v1.TermRange
-	(*GenerationSlice)(nil),        // 10: genpin.v1.GenerationSlice
+	(*CommitBatch)(nil),            // 5: genpin.v1.CommitBatch
+	(Store)(0),                     // 6: genpin.v1.Store
+	(*StoreControl)(nil),           // 7: genpin.v1.StoreControl
+	(*GenerationSlice)(nil),        // 8: genpin.v1.GenerationSlice
 }
 var file_genpin_v1_checkpoint_proto_depIdxs = []int32{
-	3,  // 0: genpin.v1.CheckpointHeader.shard:type_name -> genpin.v1.ShardIdentity
-	4,  // 1: genpin.v1.CheckpointHeader.state:type_name -> genpin.v1.ReplicaState
-	7,  // 2: genpin.v1.ShardIdentity.store:type_name -> genpin.v1.Store
-	8,  // 3: genpin.v1.ReplicaState.control:type_name -> genpin.v1.StoreControl
-	5,  // 4: genpin.v1.ReplicaState.last_cut:type_name -> genpin.v1.CutIdentity
-	9,  // 5: genpin.v1.CutIdentity.terms:type_name -> genpin.v1.TermRange
-	10, // 6: genpin.v1.CommitBatch.slices:type_name -> genpin.v1.GenerationSlice
-	5,  // 7: genpin.v1.CommitBatch.last_cut:type_name -> genpin.v1.CutIdentity
-	0,  // 8: genpin.v1.CheckpointService.FetchCheckpoint:input_type -> genpin.v1.FetchCheckpointRequest
-	1,  // 9: genpin.v1.CheckpointService.FetchCheckpoint:output_type -> genpin.v1.CheckpointData
-	9,  // [9:10] is the sub-list for method output_type
-	8,  // [8:9] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3, // 0: genpin.v1.CheckpointHeader.shard:type_name -> genpin.v1.ShardIdentity
+	4, // 1: genpin.v1.CheckpointHeader.state:type_name -> genpin.v1.ReplicaState
+	6, // 2: genpin.v1.ShardIdentity.store:type_name -> genpin.v1.Store
+	7, // 3: genpin.v1.ReplicaState.control:type_name -> genpin.v1.StoreControl
+	8, // 4: genpin.v1.CommitBatch.slices:type_name -> genpin.v1.GenerationSlice
+	0, // 5: genpin.v1.CheckpointService.FetchCheckpoint:input_type -> genpin.v1.FetchCheckpointRequest
+	1, // 6: genpin.v1.CheckpointService.FetchCheckpoint:output_type -> genpin.v1.CheckpointData
+	6, // [6:7] is the sub-list for method output_type
+	5, // [5:6] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_checkpoint_proto_init() }
@@ -602,14 +508,14 @@ func file_genpin_v1_checkpoint_proto_init() {
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_outbox_proto_init()
 	file_genpin_v1_checkpoint_proto_msgTypes[0].OneofWrappers = []any{}
-	file_genpin_v1_checkpoint_proto_msgTypes[6].OneofWrappers = []any{}
+	file_genpin_v1_checkpoint_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_checkpoint_proto_rawDesc), len(file_genpin_v1_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1005,68 +1005,6 @@ func (x *PublicationBlocker) GetStream() string {
 	return ""
 }
 
-// TermRange says that one Raft term of the sequencer created the generations in [first_generation, last_generation]. A list of them is
-// ascending, and leaves out generations whose term is unknown. Two lists conflict if they have different terms for one generation.
-type TermRange struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Term            uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	FirstGeneration uint64                 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	LastGeneration  uint64                 `protobuf:"varint,3,opt,name=last_generation,json=lastGeneration,proto3" json:"last_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *TermRange) Reset() {
-	*x = TermRange{}
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TermRange) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TermRange) ProtoMessage() {}
-
-func (x *TermRange) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TermRange.ProtoReflect.Descriptor instead.
-func (*TermRange) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *TermRange) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *TermRange) GetFirstGeneration() uint64 {
-	if x != nil {
-		return x.FirstGeneration
-	}
-	return 0
-}
-
-func (x *TermRange) GetLastGeneration() uint64 {
-	if x != nil {
-		return x.LastGeneration
-	}
-	return 0
-}
-
 // WriteSet is the data that a stream which follows a source writes. An absent WriteSet stands for all data.
 type WriteSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1081,7 +1019,7 @@ type WriteSet struct {
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1031,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1044,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -1155,7 +1093,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1167,7 +1105,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1180,7 +1118,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1235,7 +1173,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1185,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1198,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1340,11 +1278,7 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
 	"\x12durable_generation\x18\x03 \x01(\x04R\x11durableGeneration\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x16\n" +
-	"\x06stream\x18\x05 \x01(\tR\x06stream\"s\n" +
-	"\tTermRange\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
-	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\x12'\n" +
-	"\x0flast_generation\x18\x03 \x01(\x04R\x0elastGeneration\"\x84\x01\n" +
+	"\x06stream\x18\x05 \x01(\tR\x06stream\"\x84\x01\n" +
 	"\bWriteSet\x12%\n" +
 	"\x0efeature_groups\x18\x01 \x03(\tR\rfeatureGroups\x12\x1d\n" +
 	"\n" +
@@ -1393,7 +1327,7 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                    // 0: genpin.v1.Store
 	(ColumnType)(0),               // 1: genpin.v1.ColumnType
@@ -1410,15 +1344,14 @@ var file_genpin_v1_common_proto_goTypes = []any{
 	(*ColumnReference)(nil),       // 12: genpin.v1.ColumnReference
 	(*GetSchemaRequest)(nil),      // 13: genpin.v1.GetSchemaRequest
 	(*PublicationBlocker)(nil),    // 14: genpin.v1.PublicationBlocker
-	(*TermRange)(nil),             // 15: genpin.v1.TermRange
-	(*WriteSet)(nil),              // 16: genpin.v1.WriteSet
-	(*SourceState)(nil),           // 17: genpin.v1.SourceState
-	(*SourceList)(nil),            // 18: genpin.v1.SourceList
-	nil,                           // 19: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*WriteSet)(nil),              // 15: genpin.v1.WriteSet
+	(*SourceState)(nil),           // 16: genpin.v1.SourceState
+	(*SourceList)(nil),            // 17: genpin.v1.SourceList
+	nil,                           // 18: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	19, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	18, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
 	8,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
 	10, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
 	7,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
@@ -1429,10 +1362,10 @@ var file_genpin_v1_common_proto_depIdxs = []int32{
 	2,  // 8: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
 	12, // 9: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
 	0,  // 10: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	20, // 11: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	16, // 12: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	20, // 13: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	17, // 14: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	19, // 11: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	15, // 12: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	19, // 13: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	16, // 14: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
 	15, // [15:15] is the sub-list for method output_type
 	15, // [15:15] is the sub-list for method input_type
 	15, // [15:15] is the sub-list for extension type_name
@@ -1451,7 +1384,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -95,7 +95,8 @@ type ReplicaReport struct {
 	BackupGeneration uint64 `protobuf:"varint,6,opt,name=backup_generation,json=backupGeneration,proto3" json:"backup_generation,omitempty"`
 	// The generation of the checkpoint that is being restored, or 0. The outbox is not trimmed past it.
 	RestoreGeneration uint64 `protobuf:"varint,7,opt,name=restore_generation,json=restoreGeneration,proto3" json:"restore_generation,omitempty"`
-	// The highest published generation of any directive that the replica has received.
+	// The highest published generation of any directive that the replica has received. Only coordinators of release
+	// 1f8b8a7 use it.
 	ObservedPublishedGeneration uint64 `protobuf:"varint,8,opt,name=observed_published_generation,json=observedPublishedGeneration,proto3" json:"observed_published_generation,omitempty"`
 	LiveBytes                   uint64 `protobuf:"varint,9,opt,name=live_bytes,json=liveBytes,proto3" json:"live_bytes,omitempty"`
 	HistoryBytes                uint64 `protobuf:"varint,10,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
@@ -109,9 +110,6 @@ type ReplicaReport struct {
 	// Set while the replica has applied all that it can, and this outbox set has delivered less than another, or nothing
 	// for 200 ms or more while the directive's head_generation was higher.
 	AwaitedOutboxSet *uint32 `protobuf:"varint,15,opt,name=awaited_outbox_set,json=awaitedOutboxSet,proto3,oneof" json:"awaited_outbox_set,omitempty"`
-	// Optional: the terms of the readable generations. A replica whose terms conflict with the published ones gets no route,
-	// and does not count for publication.
-	Terms []*TermRange `protobuf:"bytes,16,rep,name=terms,proto3" json:"terms,omitempty"`
 	// The rows whose newest version is a mark (MarkInvalid). Absent if the replica does not count them.
 	InvalidItemCount *uint64 `protobuf:"varint,17,opt,name=invalid_item_count,json=invalidItemCount,proto3,oneof" json:"invalid_item_count,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -253,13 +251,6 @@ func (x *ReplicaReport) GetAwaitedOutboxSet() uint32 {
 	return 0
 }
 
-func (x *ReplicaReport) GetTerms() []*TermRange {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
-}
-
 func (x *ReplicaReport) GetInvalidItemCount() uint64 {
 	if x != nil && x.InvalidItemCount != nil {
 		return *x.InvalidItemCount
@@ -359,8 +350,6 @@ type ReplicaDirective struct {
 	// No generation above the published one and below this one can be published, so a replica must reach it even
 	// at its history budget.
 	RequiredGeneration uint64 `protobuf:"varint,7,opt,name=required_generation,json=requiredGeneration,proto3" json:"required_generation,omitempty"`
-	// The committed terms of the published generations. Neither serve nor restore data whose terms conflict with them.
-	Terms []*TermRange `protobuf:"bytes,8,rep,name=terms,proto3" json:"terms,omitempty"`
 	// head_generation without the generations that only replicas have reported. 0 if unknown.
 	VerifiedHeadGeneration uint64 `protobuf:"varint,9,opt,name=verified_head_generation,json=verifiedHeadGeneration,proto3" json:"verified_head_generation,omitempty"`
 	// The newest lineage that the coordinator knows. Do not restore a checkpoint of a generation that it skips.
@@ -446,13 +435,6 @@ func (x *ReplicaDirective) GetRequiredGeneration() uint64 {
 		return x.RequiredGeneration
 	}
 	return 0
-}
-
-func (x *ReplicaDirective) GetTerms() []*TermRange {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
 }
 
 func (x *ReplicaDirective) GetVerifiedHeadGeneration() uint64 {
@@ -744,8 +726,6 @@ type Publication struct {
 	// The generations up to this one precede the first marker of some source, so their staleness stays unknown.
 	// At most published_generation. Earlier releases know only is_source_unreported.
 	UnreportedGeneration uint64 `protobuf:"varint,10,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
-	// The terms of the generations from floor through proposed_generation.
-	Terms []*TermRange `protobuf:"bytes,11,rep,name=terms,proto3" json:"terms,omitempty"`
 	// The streams whose lag at published_generation exceeds their max_source_lag: an encoded SourceList, without lags.
 	LaggingSources []byte `protobuf:"bytes,20,opt,name=lagging_sources,json=laggingSources,proto3" json:"lagging_sources,omitempty"`
 	// The format version of the newest head that the leader has read; 0 means 3, or that it has read none.
@@ -854,13 +834,6 @@ func (x *Publication) GetUnreportedGeneration() uint64 {
 		return x.UnreportedGeneration
 	}
 	return 0
-}
-
-func (x *Publication) GetTerms() []*TermRange {
-	if x != nil {
-		return x.Terms
-	}
-	return nil
 }
 
 func (x *Publication) GetLaggingSources() []byte {
@@ -1263,7 +1236,7 @@ var File_genpin_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xae\x06\n" +
+	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\x88\x06\n" +
 	"\rReplicaReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1283,17 +1256,16 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"queryCount\x12%\n" +
 	"\x0erestored_bytes\x18\r \x01(\x04R\rrestoredBytes\x120\n" +
 	"\x14history_budget_bytes\x18\x0e \x01(\x04R\x12historyBudgetBytes\x121\n" +
-	"\x12awaited_outbox_set\x18\x0f \x01(\rH\x00R\x10awaitedOutboxSet\x88\x01\x01\x12*\n" +
-	"\x05terms\x18\x10 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x121\n" +
+	"\x12awaited_outbox_set\x18\x0f \x01(\rH\x00R\x10awaitedOutboxSet\x88\x01\x01\x121\n" +
 	"\x12invalid_item_count\x18\x11 \x01(\x04H\x01R\x10invalidItemCount\x88\x01\x01B\x15\n" +
 	"\x13_awaited_outbox_setB\x15\n" +
-	"\x13_invalid_item_count\"\x9f\x01\n" +
+	"\x13_invalid_item_countJ\x04\b\x10\x10\x11\"\x9f\x01\n" +
 	"\x0fReplicaIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xbf\x03\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x99\x03\n" +
 	"\x10ReplicaDirective\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1302,10 +1274,9 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05peers\x18\x04 \x03(\v2\x17.genpin.v1.ReplicaRouteR\x05peers\x12(\n" +
 	"\x10is_backup_writer\x18\x05 \x01(\bR\x0eisBackupWriter\x12'\n" +
 	"\x0fhead_generation\x18\x06 \x01(\x04R\x0eheadGeneration\x12/\n" +
-	"\x13required_generation\x18\a \x01(\x04R\x12requiredGeneration\x12*\n" +
-	"\x05terms\x18\b \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x128\n" +
+	"\x13required_generation\x18\a \x01(\x04R\x12requiredGeneration\x128\n" +
 	"\x18verified_head_generation\x18\t \x01(\x04R\x16verifiedHeadGeneration\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x99\x01\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\b\x10\t\"\x99\x01\n" +
 	"\fReplicaRoute\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
@@ -1328,7 +1299,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x0fevent_staleness\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x0eeventStaleness\x12/\n" +
 	"\asources\x18\x15 \x01(\v2\x15.genpin.v1.SourceListR\asources\x12'\n" +
 	"\x0frepeats_sources\x18\x16 \x01(\bR\x0erepeatsSources\x12'\n" +
-	"\x0frepeats_lineage\x18\x1e \x01(\bR\x0erepeatsLineage\"\xe0\x04\n" +
+	"\x0frepeats_lineage\x18\x1e \x01(\bR\x0erepeatsLineage\"\xba\x04\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1341,11 +1312,10 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\roldest_source\x18\b \x01(\tR\foldestSource\x120\n" +
 	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\x123\n" +
 	"\x15unreported_generation\x18\n" +
-	" \x01(\x04R\x14unreportedGeneration\x12*\n" +
-	"\x05terms\x18\v \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\x12'\n" +
+	" \x01(\x04R\x14unreportedGeneration\x12'\n" +
 	"\x0flagging_sources\x18\x14 \x01(\fR\x0elaggingSources\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x1a\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\v\x10\f\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +
@@ -1416,59 +1386,55 @@ var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(*GetCoordinatorStatusRequest)(nil), // 11: genpin.v1.GetCoordinatorStatusRequest
 	(*CoordinatorStatus)(nil),           // 12: genpin.v1.CoordinatorStatus
 	(*ReplicaStatus)(nil),               // 13: genpin.v1.ReplicaStatus
-	(*TermRange)(nil),                   // 14: genpin.v1.TermRange
-	(Store)(0),                          // 15: genpin.v1.Store
-	(*Epoch)(nil),                       // 16: genpin.v1.Epoch
-	(*durationpb.Duration)(nil),         // 17: google.protobuf.Duration
-	(*SourceList)(nil),                  // 18: genpin.v1.SourceList
-	(*PublicationBlocker)(nil),          // 19: genpin.v1.PublicationBlocker
-	(*GroupStatus)(nil),                 // 20: genpin.v1.GroupStatus
-	(*HostStatus)(nil),                  // 21: genpin.v1.HostStatus
-	(*ShardMove)(nil),                   // 22: genpin.v1.ShardMove
-	(*SourceState)(nil),                 // 23: genpin.v1.SourceState
+	(Store)(0),                          // 14: genpin.v1.Store
+	(*Epoch)(nil),                       // 15: genpin.v1.Epoch
+	(*durationpb.Duration)(nil),         // 16: google.protobuf.Duration
+	(*SourceList)(nil),                  // 17: genpin.v1.SourceList
+	(*PublicationBlocker)(nil),          // 18: genpin.v1.PublicationBlocker
+	(*GroupStatus)(nil),                 // 19: genpin.v1.GroupStatus
+	(*HostStatus)(nil),                  // 20: genpin.v1.HostStatus
+	(*ShardMove)(nil),                   // 21: genpin.v1.ShardMove
+	(*SourceState)(nil),                 // 22: genpin.v1.SourceState
 }
 var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.ReplicaReport.identity:type_name -> genpin.v1.ReplicaIdentity
 	0,  // 1: genpin.v1.ReplicaReport.phase:type_name -> genpin.v1.ReplicaPhase
-	14, // 2: genpin.v1.ReplicaReport.terms:type_name -> genpin.v1.TermRange
-	15, // 3: genpin.v1.ReplicaIdentity.store:type_name -> genpin.v1.Store
-	4,  // 4: genpin.v1.ReplicaDirective.peers:type_name -> genpin.v1.ReplicaRoute
-	14, // 5: genpin.v1.ReplicaDirective.terms:type_name -> genpin.v1.TermRange
-	16, // 6: genpin.v1.ReplicaDirective.lineage:type_name -> genpin.v1.Epoch
-	15, // 7: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
-	7,  // 8: genpin.v1.ConfirmResponse.publication:type_name -> genpin.v1.Publication
-	17, // 9: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
-	17, // 10: genpin.v1.ConfirmResponse.event_staleness:type_name -> google.protobuf.Duration
-	18, // 11: genpin.v1.ConfirmResponse.sources:type_name -> genpin.v1.SourceList
-	19, // 12: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
-	14, // 13: genpin.v1.Publication.terms:type_name -> genpin.v1.TermRange
-	16, // 14: genpin.v1.Publication.lineage:type_name -> genpin.v1.Epoch
-	7,  // 15: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
-	10, // 16: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
-	4,  // 17: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
-	20, // 18: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
-	7,  // 19: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
-	17, // 20: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
-	13, // 21: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
-	17, // 22: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
-	21, // 23: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
-	22, // 24: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
-	23, // 25: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
-	1,  // 26: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
-	17, // 27: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
-	1,  // 28: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
-	5,  // 29: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
-	8,  // 30: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
-	11, // 31: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
-	3,  // 32: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
-	6,  // 33: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
-	9,  // 34: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
-	12, // 35: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	14, // 2: genpin.v1.ReplicaIdentity.store:type_name -> genpin.v1.Store
+	4,  // 3: genpin.v1.ReplicaDirective.peers:type_name -> genpin.v1.ReplicaRoute
+	15, // 4: genpin.v1.ReplicaDirective.lineage:type_name -> genpin.v1.Epoch
+	14, // 5: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
+	7,  // 6: genpin.v1.ConfirmResponse.publication:type_name -> genpin.v1.Publication
+	16, // 7: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
+	16, // 8: genpin.v1.ConfirmResponse.event_staleness:type_name -> google.protobuf.Duration
+	17, // 9: genpin.v1.ConfirmResponse.sources:type_name -> genpin.v1.SourceList
+	18, // 10: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
+	15, // 11: genpin.v1.Publication.lineage:type_name -> genpin.v1.Epoch
+	7,  // 12: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
+	10, // 13: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
+	4,  // 14: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
+	19, // 15: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
+	7,  // 16: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
+	16, // 17: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
+	13, // 18: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
+	16, // 19: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
+	20, // 20: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
+	21, // 21: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
+	22, // 22: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
+	1,  // 23: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
+	16, // 24: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
+	1,  // 25: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
+	5,  // 26: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
+	8,  // 27: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
+	11, // 28: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
+	3,  // 29: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
+	6,  // 30: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
+	9,  // 31: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
+	12, // 32: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
+	29, // [29:33] is the sub-list for method output_type
+	25, // [25:29] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_coordinator_proto_init() }

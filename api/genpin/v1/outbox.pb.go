@@ -140,10 +140,6 @@ type SubscribeResponse struct {
 	HeadGeneration uint64 `protobuf:"varint,5,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
 	// The number of the request's additional_shards that the response covers. Refuse it unless that is all of them.
 	AdditionalShardCount uint32 `protobuf:"varint,10,opt,name=additional_shard_count,json=additionalShardCount,proto3" json:"additional_shard_count,omitempty"`
-	// CutIdentity.term of every covered generation, or 0 if unknown.
-	Term uint64 `protobuf:"varint,11,opt,name=term,proto3" json:"term,omitempty"`
-	// In the first response of a call: CutIdentity.term of after_generation, or 0 if unknown.
-	AfterTerm uint64 `protobuf:"varint,12,opt,name=after_term,json=afterTerm,proto3" json:"after_term,omitempty"`
 	// The lineage of through_generation, if the response covers the first generation of an epoch. Never apply the
 	// response to data, or merge it with another set's response, of a generation that this skips.
 	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
@@ -219,20 +215,6 @@ func (x *SubscribeResponse) GetHeadGeneration() uint64 {
 func (x *SubscribeResponse) GetAdditionalShardCount() uint32 {
 	if x != nil {
 		return x.AdditionalShardCount
-	}
-	return 0
-}
-
-func (x *SubscribeResponse) GetTerm() uint64 {
-	if x != nil {
-		return x.Term
-	}
-	return 0
-}
-
-func (x *SubscribeResponse) GetAfterTerm() uint64 {
-	if x != nil {
-		return x.AfterTerm
 	}
 	return 0
 }
@@ -725,8 +707,7 @@ type SyncHeadResponse struct {
 	// The latest span. Every earlier one ends at or below the open or the published generation.
 	Span *CommitSpan `protobuf:"bytes,5,opt,name=span,proto3" json:"span,omitempty"`
 	// The sequencer has restarted, and its head has not been compared with the stores and the archive yet.
-	IsAwaitingHeadCheck         bool   `protobuf:"varint,6,opt,name=is_awaiting_head_check,json=isAwaitingHeadCheck,proto3" json:"is_awaiting_head_check,omitempty"`
-	ObservedPublishedGeneration uint64 `protobuf:"varint,7,opt,name=observed_published_generation,json=observedPublishedGeneration,proto3" json:"observed_published_generation,omitempty"`
+	IsAwaitingHeadCheck bool `protobuf:"varint,6,opt,name=is_awaiting_head_check,json=isAwaitingHeadCheck,proto3" json:"is_awaiting_head_check,omitempty"`
 	// The format version at head_generation; 0 means 3.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The lineage of head_generation.
@@ -821,13 +802,6 @@ func (x *SyncHeadResponse) GetIsAwaitingHeadCheck() bool {
 		return x.IsAwaitingHeadCheck
 	}
 	return false
-}
-
-func (x *SyncHeadResponse) GetObservedPublishedGeneration() uint64 {
-	if x != nil {
-		return x.ObservedPublishedGeneration
-	}
-	return 0
 }
 
 func (x *SyncHeadResponse) GetFormatVersion() uint32 {
@@ -1522,7 +1496,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	" \x03(\rR\x10additionalShards\x12\x12\n" +
 	"\x04node\x18\v \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\f \x01(\tR\aaddress\x126\n" +
-	"\x17accepts_repeats_control\x18\r \x01(\bR\x15acceptsRepeatsControl\"\xfe\x02\n" +
+	"\x17accepts_repeats_control\x18\r \x01(\bR\x15acceptsRepeatsControl\"\xd7\x02\n" +
 	"\x11SubscribeResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
@@ -1531,11 +1505,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x06slices\x18\x04 \x03(\v2\x1a.genpin.v1.GenerationSliceR\x06slices\x12'\n" +
 	"\x0fhead_generation\x18\x05 \x01(\x04R\x0eheadGeneration\x124\n" +
 	"\x16additional_shard_count\x18\n" +
-	" \x01(\rR\x14additionalShardCount\x12\x12\n" +
-	"\x04term\x18\v \x01(\x04R\x04term\x12\x1d\n" +
-	"\n" +
-	"after_term\x18\f \x01(\x04R\tafterTerm\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x86\x02\n" +
+	" \x01(\rR\x14additionalShardCount\x12*\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\x86\x02\n" +
 	"\x0fGenerationSlice\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1573,7 +1544,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xd3\x04\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\x95\x04\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -1583,11 +1554,10 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\asources\x18\x14 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\x12)\n" +
 	"\x10unavailable_sets\x18\x15 \x03(\rR\x0funavailableSets\x12)\n" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
-	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12B\n" +
-	"\x1dobserved_published_generation\x18\a \x01(\x04R\x1bobservedPublishedGeneration\x12%\n" +
+	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\b\x10\t\"\xb3\x02\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xb3\x02\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +

@@ -162,16 +162,6 @@ func (m *SubscribeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
-	if m.AfterTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterTerm))
-		i--
-		dAtA[i] = 0x60
-	}
-	if m.Term != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.AdditionalShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AdditionalShardCount))
 		i--
@@ -703,11 +693,6 @@ func (m *SyncHeadResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
-	}
-	if m.ObservedPublishedGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedPublishedGeneration))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.IsAwaitingHeadCheck {
 		i--
@@ -1417,12 +1402,6 @@ func (m *SubscribeResponse) SizeVT() (n int) {
 	if m.AdditionalShardCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AdditionalShardCount))
 	}
-	if m.Term != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
-	}
-	if m.AfterTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterTerm))
-	}
 	if len(m.Lineage) > 0 {
 		for _, e := range m.Lineage {
 			l = e.SizeVT()
@@ -1618,9 +1597,6 @@ func (m *SyncHeadResponse) SizeVT() (n int) {
 	}
 	if m.IsAwaitingHeadCheck {
 		n += 2
-	}
-	if m.ObservedPublishedGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedPublishedGeneration))
 	}
 	if len(m.Sources) > 0 {
 		for _, e := range m.Sources {
@@ -2333,44 +2309,6 @@ func (m *SubscribeResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AdditionalShardCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterTerm", wireType)
-			}
-			m.AfterTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AfterTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3604,25 +3542,6 @@ func (m *SyncHeadResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAwaitingHeadCheck = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ObservedPublishedGeneration", wireType)
-			}
-			m.ObservedPublishedGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ObservedPublishedGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sources", wireType)
@@ -5823,44 +5742,6 @@ func (m *SubscribeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
-			}
-			m.Term = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Term |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 12:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AfterTerm", wireType)
-			}
-			m.AfterTerm = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AfterTerm |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
@@ -7075,25 +6956,6 @@ func (m *SyncHeadResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAwaitingHeadCheck = bool(v != 0)
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ObservedPublishedGeneration", wireType)
-			}
-			m.ObservedPublishedGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ObservedPublishedGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sources", wireType)

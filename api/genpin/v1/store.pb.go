@@ -112,10 +112,7 @@ type StoreReadRequest struct {
 	Lookups  []*Lookup              `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	Searches []*SearchQuery         `protobuf:"bytes,3,rep,name=searches,proto3" json:"searches,omitempty"`
 	// Sent only to a graph host with several shards, which may decline each with an empty result.
-	Walks []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
-	// Publication.terms, and those of leases whose generations it lacks, in any order. A shard whose own terms conflict with
-	// them fails its queries with STORE_UNAVAILABLE.
-	Terms         []*TermRange `protobuf:"bytes,5,rep,name=terms,proto3" json:"terms,omitempty"`
+	Walks         []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -174,13 +171,6 @@ func (x *StoreReadRequest) GetSearches() []*SearchQuery {
 func (x *StoreReadRequest) GetWalks() []*HostWalk {
 	if x != nil {
 		return x.Walks
-	}
-	return nil
-}
-
-func (x *StoreReadRequest) GetTerms() []*TermRange {
-	if x != nil {
-		return x.Terms
 	}
 	return nil
 }
@@ -752,8 +742,6 @@ type HostWalkResult struct {
 	Collected  []*HostWalkValues `protobuf:"bytes,4,rep,name=collected,proto3" json:"collected,omitempty"`
 	IsFinished bool              `protobuf:"varint,5,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	Progress   *HostWalkProgress `protobuf:"bytes,6,opt,name=progress,proto3" json:"progress,omitempty"`
-	// The id of the vertex at next_cursor. Without it, the page token has no term.
-	NextId []byte `protobuf:"bytes,7,opt,name=next_id,json=nextId,proto3" json:"next_id,omitempty"`
 	// Set if the walk has filters. A gateway reads such a walk with lookups if the result lacks it.
 	HasAppliedFilters bool `protobuf:"varint,8,opt,name=has_applied_filters,json=hasAppliedFilters,proto3" json:"has_applied_filters,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -828,13 +816,6 @@ func (x *HostWalkResult) GetIsFinished() bool {
 func (x *HostWalkResult) GetProgress() *HostWalkProgress {
 	if x != nil {
 		return x.Progress
-	}
-	return nil
-}
-
-func (x *HostWalkResult) GetNextId() []byte {
-	if x != nil {
-		return x.NextId
 	}
 	return nil
 }
@@ -1498,13 +1479,12 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x14genpin/v1/read.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x13\n" +
 	"\x11ListShardsRequest\",\n" +
 	"\x12ListShardsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xda\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xb4\x01\n" +
 	"\x10StoreReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
 	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\x12)\n" +
-	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\x12*\n" +
-	"\x05terms\x18\x05 \x03(\v2\x14.genpin.v1.TermRangeR\x05terms\"\xe9\x02\n" +
+	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walksJ\x04\b\x05\x10\x06\"\xe9\x02\n" +
 	"\x11StoreReadResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x12durable_generation\x18\x02 \x01(\x04R\x11durableGeneration\x121\n" +
@@ -1560,7 +1540,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\afilters\x18\a \x03(\v2\x14.genpin.v1.HopFilterR\afilters\"A\n" +
 	"\x11HostWalkCollector\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
-	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xc9\x02\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xb6\x02\n" +
 	"\x0eHostWalkResult\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
@@ -1569,9 +1549,8 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\tcollected\x18\x04 \x03(\v2\x19.genpin.v1.HostWalkValuesR\tcollected\x12\x1f\n" +
 	"\vis_finished\x18\x05 \x01(\bR\n" +
 	"isFinished\x127\n" +
-	"\bprogress\x18\x06 \x01(\v2\x1b.genpin.v1.HostWalkProgressR\bprogress\x12\x17\n" +
-	"\anext_id\x18\a \x01(\fR\x06nextId\x12.\n" +
-	"\x13has_applied_filters\x18\b \x01(\bR\x11hasAppliedFilters\"(\n" +
+	"\bprogress\x18\x06 \x01(\v2\x1b.genpin.v1.HostWalkProgressR\bprogress\x12.\n" +
+	"\x13has_applied_filters\x18\b \x01(\bR\x11hasAppliedFiltersJ\x04\b\a\x10\b\"(\n" +
 	"\x0eHostWalkValues\x12\x16\n" +
 	"\x06values\x18\x01 \x03(\fR\x06values\"\xda\x01\n" +
 	"\x10HostWalkProgress\x12\x1d\n" +
@@ -1667,49 +1646,47 @@ var file_genpin_v1_store_proto_goTypes = []any{
 	(*SearchResult)(nil),       // 16: genpin.v1.SearchResult
 	(*SearchHit)(nil),          // 17: genpin.v1.SearchHit
 	(*StoredDocument)(nil),     // 18: genpin.v1.StoredDocument
-	(*TermRange)(nil),          // 19: genpin.v1.TermRange
-	(Store)(0),                 // 20: genpin.v1.Store
-	(*Error)(nil),              // 21: genpin.v1.Error
-	(*HopFilter)(nil),          // 22: genpin.v1.HopFilter
-	(*Predicate)(nil),          // 23: genpin.v1.Predicate
-	(*structpb.Struct)(nil),    // 24: google.protobuf.Struct
-	(*GetSchemaRequest)(nil),   // 25: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),             // 26: genpin.v1.Schema
+	(Store)(0),                 // 19: genpin.v1.Store
+	(*Error)(nil),              // 20: genpin.v1.Error
+	(*HopFilter)(nil),          // 21: genpin.v1.HopFilter
+	(*Predicate)(nil),          // 22: genpin.v1.Predicate
+	(*structpb.Struct)(nil),    // 23: google.protobuf.Struct
+	(*GetSchemaRequest)(nil),   // 24: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),             // 25: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
 	14, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
 	8,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
-	19, // 3: genpin.v1.StoreReadRequest.terms:type_name -> genpin.v1.TermRange
-	6,  // 4: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
-	16, // 5: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
-	10, // 6: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
-	20, // 7: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
-	4,  // 8: genpin.v1.StoreReadResponse.schemas:type_name -> genpin.v1.GenerationSchema
-	7,  // 9: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	21, // 10: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
-	9,  // 11: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	22, // 12: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
-	21, // 13: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
-	11, // 14: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
-	12, // 15: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
-	13, // 16: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
-	15, // 17: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	23, // 18: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
-	17, // 19: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	21, // 20: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	24, // 21: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
-	2,  // 22: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	25, // 23: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	0,  // 24: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
-	3,  // 25: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	26, // 26: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	1,  // 27: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
-	25, // [25:28] is the sub-list for method output_type
-	22, // [22:25] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	6,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
+	16, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
+	10, // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
+	19, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
+	4,  // 7: genpin.v1.StoreReadResponse.schemas:type_name -> genpin.v1.GenerationSchema
+	7,  // 8: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
+	20, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	9,  // 10: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
+	21, // 11: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
+	20, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	11, // 13: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
+	12, // 14: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
+	13, // 15: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
+	15, // 16: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	22, // 17: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
+	17, // 18: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	20, // 19: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	23, // 20: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
+	2,  // 21: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	24, // 22: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	0,  // 23: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
+	3,  // 24: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	25, // 25: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	1,  // 26: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
+	24, // [24:27] is the sub-list for method output_type
+	21, // [21:24] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_store_proto_init() }

@@ -35,9 +35,6 @@ const (
 //go:embed schema.sql
 var schemaSQL string
 
-//go:embed last_cut.sql
-var lastCutSQL string
-
 //go:embed state_index.sql
 var stateIndexSQL string
 
@@ -150,24 +147,20 @@ type stateRow struct {
 const (
 	// fromState finds the one row through its index, for the reason in state_index.sql.
 	fromState   = ` FROM {schema}.state ORDER BY generation DESC LIMIT 1`
-	selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes, last_cut, invalid_count` + fromState
+	selectState = `SELECT shard, history_id, generation, floor, control, live_bytes, history_bytes, invalid_count` + fromState
 )
 
 func scanState(row pgx.Row) (*stateRow, error) {
 	result := &stateRow{state: &genpinv1.ReplicaState{Control: &genpinv1.StoreControl{}}}
-	var shard, control, lastCut []byte
+	var shard, control []byte
 	var historyID int64
 	err := row.Scan(&shard, &historyID, &result.state.Generation, &result.state.Floor, &control, &result.liveBytes, &result.supersededBytes,
-		&lastCut, &result.invalidCount)
+		&result.invalidCount)
 	if err != nil {
 		return nil, err
 	}
 	result.state.HistoryId = uint64(historyID)
-	if len(lastCut) > 0 {
-		result.state.LastCut = &genpinv1.CutIdentity{}
-		err = proto.Unmarshal(lastCut, result.state.LastCut)
-	}
-	return result, errors.Join(err, proto.Unmarshal(shard, &result.shard), proto.Unmarshal(control, result.state.Control))
+	return result, errors.Join(proto.Unmarshal(shard, &result.shard), proto.Unmarshal(control, result.state.Control))
 }
 
 // Load implements storekit.Backend. It creates the tables if they do not exist.
@@ -183,7 +176,7 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 		if err := b.createTables(ctx, tx); err != nil {
 			return err
 		}
-		if err := b.executeDDL(ctx, tx, lastCutSQL+invalidCountSQL+stateIndexSQL); err != nil {
+		if err := b.executeDDL(ctx, tx, invalidCountSQL+stateIndexSQL); err != nil {
 			return err
 		}
 		// The lock waits until a transaction of the previous process has committed or rolled back.

@@ -22,9 +22,9 @@ const (
 	insertGarbage  = `INSERT INTO {schema}.garbage SELECT * FROM unnest($1::bigint[], $2::bytea[], $3::bytea[], $4::bigint[], $5::bigint[])`
 	updateState    = `
 		UPDATE {schema}.state SET history_id = $1, generation = $2, floor = $3, control = coalesce($4, control),
-		                 live_bytes = live_bytes + $5, history_bytes = history_bytes + $6, last_cut = $7,
-		                 invalid_count = invalid_count + $9
-		WHERE generation = $8`
+		                 live_bytes = live_bytes + $5, history_bytes = history_bytes + $6,
+		                 invalid_count = invalid_count + $8
+		WHERE generation = $7`
 
 	deleteGarbage = `
 		WITH taken AS (
@@ -71,10 +71,6 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 		return err
 	}
 	next := storekit.AdvanceState(b.state, batch)
-	lastCut, err := proto.Marshal(next.LastCut)
-	if err != nil {
-		return err
-	}
 	var control []byte
 	if next.Control != b.state.Control {
 		if control, err = proto.Marshal(next.Control); err != nil {
@@ -95,7 +91,7 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 		writes, v, g := &pgx.Batch{}, &plan.versions, &plan.garbage
 		writes.Queue(b.qualify(insertVersions), v.keys, v.subkeys, v.generations, v.backfillFlags, v.values)
 		writes.Queue(b.qualify(insertGarbage), g.supersededAt, g.keys, g.subkeys, g.generations, g.byteCounts)
-		writes.Queue(b.qualify(updateState), int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.supersededBytes, lastCut,
+		writes.Queue(b.qualify(updateState), int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.supersededBytes,
 			b.state.Generation, plan.invalidCount)
 		return tx.SendBatch(ctx, writes).Close()
 	})

@@ -173,24 +173,19 @@ func TestSchemaOfAnotherRoleIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, `belongs to role "application"`)
 }
 
-func TestLastCutIsStoredInTheSchemaOfAnEarlierRelease(t *testing.T) {
+func TestObsoleteColumnOfAnEarlierReleaseIsIgnored(t *testing.T) {
 	t.Parallel()
 	database := postgrestest.Start(t)
 	backend, _ := loadBackend(t, database.URL)
 	commitGeneration(t, backend, 1)
-	executeSQL(t, database.URL, `ALTER TABLE genpin_graph.state DROP COLUMN last_cut`)
+	executeSQL(t, database.URL, `ALTER TABLE genpin_graph.state ADD COLUMN last_cut bytea DEFAULT '\x0801'`)
 	loadState := func() *genpinv1.ReplicaState {
 		state, err := backend.Load(t.Context())
 		require.NoError(t, err)
 		return state
 	}
 	require.EqualValues(t, 1, loadState().Generation)
-	require.Nil(t, loadState().LastCut)
-
-	batch := newEmptyBatch(2, 0)
-	batch.LastCut = &genpinv1.CutIdentity{Generation: 2, Term: 7}
-	require.NoError(t, backend.Commit(t.Context(), batch))
-	require.NoError(t, backend.Commit(t.Context(), &genpinv1.CommitBatch{HistoryId: 1, AfterGeneration: 2, ThroughGeneration: 2, Floor: 1}))
+	require.NoError(t, backend.Commit(t.Context(), newEmptyBatch(2, 0)))
 	require.NoError(t, backend.Restore(t.Context(), loadState(), func() ([]byte, error) { return nil, io.EOF }))
-	require.EqualExportedValues(t, batch.LastCut, loadState().LastCut)
+	require.EqualValues(t, 2, loadState().Generation)
 }

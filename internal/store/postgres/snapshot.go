@@ -107,10 +107,6 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 	if err != nil {
 		return err
 	}
-	lastCut, err := proto.Marshal(state.LastCut)
-	if err != nil {
-		return err
-	}
 	source := &versionSource{readChunk: func() ([]byte, error) {
 		b.isReadingChunk.Store(true)
 		defer b.isReadingChunk.Store(false)
@@ -135,7 +131,7 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 		}
 		statements := &pgx.Batch{}
 		statements.Queue(b.qualify(rebuildGarbage))
-		statements.Queue(b.qualify(updateState), int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.supersededBytes, lastCut,
+		statements.Queue(b.qualify(updateState), int64(state.HistoryId), state.Generation, state.Floor, control, source.liveBytes, source.supersededBytes,
 			emptyGeneration, source.invalidCount)
 		return tx.SendBatch(ctx, statements).Close()
 	})

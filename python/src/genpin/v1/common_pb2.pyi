@@ -188,16 +188,6 @@ class PublicationBlocker(_message.Message):
     stream: str
     def __init__(self, store: _Optional[_Union[Store, str]] = ..., shard: _Optional[int] = ..., durable_generation: _Optional[int] = ..., cause: _Optional[str] = ..., stream: _Optional[str] = ...) -> None: ...
 
-class TermRange(_message.Message):
-    __slots__ = ("term", "first_generation", "last_generation")
-    TERM_FIELD_NUMBER: _ClassVar[int]
-    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
-    LAST_GENERATION_FIELD_NUMBER: _ClassVar[int]
-    term: int
-    first_generation: int
-    last_generation: int
-    def __init__(self, term: _Optional[int] = ..., first_generation: _Optional[int] = ..., last_generation: _Optional[int] = ...) -> None: ...
-
 class WriteSet(_message.Message):
     __slots__ = ("feature_groups", "edge_types", "nodes", "documents")
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
