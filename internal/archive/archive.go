@@ -20,7 +20,8 @@ import (
 const (
 	// requestTimeout ends a listing, read or write that makes no progress.
 	requestTimeout = 30 * time.Second
-	// Socket and file buffers can hide all progress of a write, so its timeout also allows for its size at minWriteBytesPerSecond.
+	// Socket and file buffers can hide all progress of a write, so its timeout also allows for its size at
+	// minWriteBytesPerSecond.
 	minWriteBytesPerSecond = 128 << 10
 	// maxRemovedCount bounds the segments that one call removes, so that the backups are listed again between calls.
 	maxRemovedCount = 128
@@ -31,7 +32,8 @@ const (
 // HeadGetter returns the newest generation that a node knows, and its lineage.
 type HeadGetter func() (generation uint64, path lineage.Lineage)
 
-// Archive is one node's access to the archive of its set. It is safe for concurrent use. All calls must name the same history.
+// Archive is one node's access to the archive of its set. It is safe for concurrent use. All calls must name the same
+// history.
 //
 // It shows only the segments that end with the node's head or an ancestor of that. The others are either still unknown
 // to the node, or late uploads from disks that a rollback has discarded.
@@ -67,7 +69,9 @@ func (a *Archive) CallHistory(historyID uint64, request func(context.Context, *b
 	return a.callWithIdleTimeout(historyID, a.idleTimeout, request)
 }
 
-func (a *Archive) callWithIdleTimeout(historyID uint64, timeout time.Duration, request func(context.Context, *backup.History) error) error {
+func (a *Archive) callWithIdleTimeout(
+	historyID uint64, timeout time.Duration, request func(context.Context, *backup.History) error,
+) error {
 	return backup.RunWithIdleTimeout(a.lifetime, timeout, func(ctx context.Context) error {
 		history, err := a.openHistory(ctx, historyID)
 		if err != nil {
@@ -93,7 +97,8 @@ func (a *Archive) openHistory(ctx context.Context, historyID uint64) (*backup.Hi
 // GetSegments returns the segments of the latest listing, and those that this node has written since.
 func (a *Archive) GetSegments() backup.Segments {
 	head, path := a.getHead()
-	return slices.DeleteFunc(a.getAllSegments().DropSkipped(path), func(key backup.Segment) bool { return key.Through > head })
+	return slices.DeleteFunc(a.getAllSegments().DropSkipped(path),
+		func(key backup.Segment) bool { return key.Through > head })
 }
 
 func (a *Archive) getAllSegments() backup.Segments {
@@ -141,12 +146,14 @@ func (a *Archive) AddSegment(segment *EncodedSegment) error {
 	})
 }
 
-// removalLimit says that the streams of generation, and of all later ones, need no segment that ends before oldestRequired.
+// removalLimit says that the streams of generation, and of all later ones, need no segment that ends before
+// oldestRequired.
 type removalLimit struct {
 	generation, oldestRequired uint64
 }
 
-// findRemovalLimit returns the oldestRequired of generation. It reads no segment that ends before the generation of the previous call.
+// findRemovalLimit returns the oldestRequired of generation. It reads no segment that ends before the generation of the
+// previous call.
 func (a *Archive) findRemovalLimit(historyID, generation uint64) (uint64, error) {
 	var previous removalLimit
 	if stored := a.removalLimit.Load(); stored != nil && stored.generation <= generation {
@@ -155,10 +162,10 @@ func (a *Archive) findRemovalLimit(historyID, generation uint64) (uint64, error)
 	if previous.generation == generation {
 		return previous.oldestRequired, nil
 	}
-	segments := slices.DeleteFunc(a.GetSegments(), func(key backup.Segment) bool { return key.Through < previous.generation })
-	_, oldestRequired, err := CollectStreams(segments, generation, func(key backup.Segment) (*outboxpb.ArchiveSegment, error) {
-		return a.readSegment(historyID, key)
-	})
+	segments := slices.DeleteFunc(a.GetSegments(),
+		func(key backup.Segment) bool { return key.Through < previous.generation })
+	readSegment := func(key backup.Segment) (*outboxpb.ArchiveSegment, error) { return a.readSegment(historyID, key) }
+	_, oldestRequired, err := CollectStreams(segments, generation, readSegment)
 	if err != nil && !errors.Is(err, ErrDamaged) {
 		return 0, err
 	}
@@ -170,8 +177,8 @@ func (a *Archive) findRemovalLimit(historyID, generation uint64) (uint64, error)
 	return oldestRequired, nil
 }
 
-// RemoveSegments removes some of the segments that end before generation, and that its streams do not need. GetSegments has
-// them until the next listing.
+// RemoveSegments removes some of the segments that end before generation, and that its streams do not need. GetSegments
+// has them until the next listing.
 func (a *Archive) RemoveSegments(historyID, generation uint64) error {
 	limit, err := a.findRemovalLimit(historyID, generation)
 	if segments := a.GetSegments(); err != nil || len(segments) == 0 || segments[0].Through >= limit {
@@ -191,7 +198,8 @@ func (a *Archive) LoadSegment(ctx context.Context, historyID, generation uint64)
 	}
 	chain := a.GetSegments().FindChain(generation - 1)
 	if len(chain) == 0 {
-		if _, err := a.shareCall(ctx, "list", func() (any, error) { return nil, a.RefreshSegments(historyID) }); err != nil {
+		refreshSegments := func() (any, error) { return nil, a.RefreshSegments(historyID) }
+		if _, err := a.shareCall(ctx, "list", refreshSegments); err != nil {
 			return nil, err
 		}
 		chain = a.GetSegments().FindChain(generation - 1)
@@ -199,7 +207,8 @@ func (a *Archive) LoadSegment(ctx context.Context, historyID, generation uint64)
 	if len(chain) == 0 {
 		return nil, fmt.Errorf("no segment holds generation %d", generation)
 	}
-	loaded, err := a.shareCall(ctx, chain[0].String(), func() (any, error) { return a.readIntoCache(historyID, chain[0]) })
+	loaded, err := a.shareCall(ctx, chain[0].String(),
+		func() (any, error) { return a.readIntoCache(historyID, chain[0]) })
 	if err != nil {
 		return nil, err
 	}

@@ -59,7 +59,9 @@ func getMaxHead() (uint64, lineage.Lineage) { return math.MaxUint64, nil }
 
 func newMarkedArchive(t *testing.T, bucketURL string) *Archive {
 	a := New(t.Context(), &cluster.Config{ClusterID: "test", BackupURL: bucketURL}, 0, getMaxHead)
-	require.NoError(t, a.CallHistory(testHistoryID, func(ctx context.Context, history *backup.History) error { return history.WriteMarker(ctx) }))
+	require.NoError(t, a.CallHistory(testHistoryID, func(ctx context.Context, history *backup.History) error {
+		return history.WriteMarker(ctx)
+	}))
 	return a
 }
 
@@ -101,7 +103,8 @@ func TestSlowTransfersOutlastTheRequestTimeout(t *testing.T) {
 	list := make([]byte, 4*throttledBytesPerSecond)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(list)
 	encoded, err := EncodeSegment(&outboxpb.ArchiveSegment{
-		Generations: []*outboxpb.ArchivedGeneration{{Cut: &outboxpb.Cut{Generation: 1, HistoryId: historyID}, Lists: [][]byte{list}}},
+		Generations: []*outboxpb.ArchivedGeneration{{Cut: &outboxpb.Cut{Generation: 1, HistoryId: historyID},
+			Lists: [][]byte{list}}},
 	})
 	require.NoError(t, err)
 

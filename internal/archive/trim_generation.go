@@ -38,8 +38,8 @@ func (a *Archive) ConfirmTrimGeneration(head *outboxpb.Cut) error {
 	})
 }
 
-// MarkIfBackupsAreCurrent writes the marker if the location has a backup of head's history, and for every shard those that
-// its host has reported. They are the only record that the first release keeps of a history.
+// MarkIfBackupsAreCurrent writes the marker if the location has a backup of head's history, and for every shard those
+// that its host has reported. They are the only record that the first release keeps of a history.
 func (a *Archive) MarkIfBackupsAreCurrent(head *outboxpb.Cut) error {
 	return a.CallHistory(head.HistoryId, func(ctx context.Context, history *backup.History) error {
 		summary, err := a.summarizeBackups(ctx, history.IgnoreMarker(), head.TrimGeneration)
@@ -53,7 +53,9 @@ func (a *Archive) MarkIfBackupsAreCurrent(head *outboxpb.Cut) error {
 	})
 }
 
-func (a *Archive) summarizeBackups(ctx context.Context, history *backup.History, headTrimGeneration uint64) (*backupSummary, error) {
+func (a *Archive) summarizeBackups(
+	ctx context.Context, history *backup.History, headTrimGeneration uint64,
+) (*backupSummary, error) {
 	summary := &backupSummary{trimGeneration: headTrimGeneration}
 	_, path := a.getHead()
 	segments := a.GetSegments()
@@ -62,7 +64,9 @@ func (a *Archive) summarizeBackups(ctx context.Context, history *backup.History,
 	})
 	for index, kind := range cluster.StoreKinds {
 		for shard := range a.config.GetStore(kind).ShardCount {
-			identity := &genpinv1.ShardIdentity{Store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index), Shard: uint32(shard)}
+			identity := &genpinv1.ShardIdentity{
+				Store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index), Shard: uint32(shard),
+			}
 			backups, err := history.GetBackups(identity).ListBackups(ctx)
 			if err != nil {
 				return nil, err
@@ -79,17 +83,22 @@ func (a *Archive) summarizeBackups(ctx context.Context, history *backup.History,
 				summary.newestGeneration = min(cmp.Or(summary.newestGeneration, newest), newest)
 			}
 			if newest < headTrimGeneration {
-				summary.missingErr = fmt.Errorf("backup_url has no backup of %s store shard %d at or above generation %d, "+
-					"which its host has reported; it was deleted, or is in another location", kind, shard, headTrimGeneration)
+				summary.missingErr = fmt.Errorf(
+					"backup_url has no backup of %s store shard %d at or above generation %d, "+
+						"which its host has reported; it was deleted, or is in another location", kind, shard,
+					headTrimGeneration)
 			}
 		}
 	}
 	return summary, nil
 }
 
-// findRequiredGeneration returns the generation from which a restore of the shard with backups may need segments. That is the
-// second-newest backup, unless concurrent writers have written two that the archives of the sets have not reached.
-func findRequiredGeneration(backups []backup.Backup, segments backup.Segments, findArchivedGeneration func() (uint64, error)) (uint64, error) {
+// findRequiredGeneration returns the generation from which a restore of the shard with backups may need segments. That
+// is the second-newest backup, unless concurrent writers have written two that the archives of the sets have not
+// reached.
+func findRequiredGeneration(
+	backups []backup.Backup, segments backup.Segments, findArchivedGeneration func() (uint64, error),
+) (uint64, error) {
 	if len(backups) == 0 {
 		return 0, nil
 	}
@@ -97,7 +106,8 @@ func findRequiredGeneration(backups []backup.Backup, segments backup.Segments, f
 	required := backups[retainedCount-1].Generation
 	// The zero Backup stands for a replay of the whole archive.
 	for _, older := range slices.Concat(backups[retainedCount:], []backup.Backup{{}}) {
-		// segments is also empty before the first listing, so only findArchivedGeneration shows that there is no archive.
+		// segments is also empty before the first listing, so only findArchivedGeneration shows that there is no
+		// archive.
 		if len(segments) > 0 && older.Generation < segments[0].After {
 			break
 		}
@@ -116,17 +126,19 @@ func (a *Archive) getBackupSummary() backupSummary {
 	return backupSummary{}
 }
 
-// GetConfirmedTrimGeneration returns the generation through which this node may discard, which is 0 until it has listed the backups.
+// GetConfirmedTrimGeneration returns the generation through which this node may discard, which is 0 until it has listed
+// the backups.
 func (a *Archive) GetConfirmedTrimGeneration() uint64 { return a.getBackupSummary().trimGeneration }
 
 // GetBackupGeneration returns the oldest of the shards' newest backups that ConfirmTrimGeneration has listed, or 0.
 func (a *Archive) GetBackupGeneration() uint64 { return a.getBackupSummary().newestGeneration }
 
-// CheckBackups returns an error if ConfirmTrimGeneration has found a shard without the backups that its host has reported.
+// CheckBackups returns an error if ConfirmTrimGeneration has found a shard without the backups that its host has
+// reported.
 func (a *Archive) CheckBackups() error { return a.getBackupSummary().missingErr }
 
-// GetTrimGeneration returns the generation after which this node archives and delivers. That is the confirmed one, or that of
-// head until the node has listed the backups. head may be nil.
+// GetTrimGeneration returns the generation after which this node archives and delivers. That is the confirmed one, or
+// that of head until the node has listed the backups. head may be nil.
 func (a *Archive) GetTrimGeneration(head *outboxpb.Cut) uint64 {
 	if summary := a.backups.Load(); summary != nil {
 		return summary.trimGeneration
@@ -134,8 +146,8 @@ func (a *Archive) GetTrimGeneration(head *outboxpb.Cut) uint64 {
 	return head.GetTrimGeneration()
 }
 
-// GetRestorableGeneration returns the newest generation that the archive reaches from the shards' backups without a gap.
-// head may be nil.
+// GetRestorableGeneration returns the newest generation that the archive reaches from the shards' backups without a
+// gap. head may be nil.
 func (a *Archive) GetRestorableGeneration(head *outboxpb.Cut) uint64 {
 	return a.getBackupSummary().findRestorableGeneration(a.GetSegments(), head.GetTrimGeneration())
 }

@@ -30,7 +30,8 @@ func (s Segment) String() string {
 	return fmt.Sprintf(segmentNameFormat, s.After, s.Through, s.Complete)
 }
 
-// Segments is a part of one archive, ascending by Through. Segments overlap if two nodes have written at once, and then agree.
+// Segments is a part of one archive, ascending by Through. Segments overlap if two nodes have written at once, and then
+// agree.
 type Segments []Segment
 
 // Insert returns a copy that also has segment.
@@ -159,8 +160,8 @@ func (r *SegmentRepository) WriteSegment(ctx context.Context, segment Segment, d
 	return r.writeBytes(ctx, r.prefix+segment.String(), data)
 }
 
-// RemoveSegments removes up to maxCount of the oldest segments that end before generation, and what writers that crashed
-// have left of them.
+// RemoveSegments removes up to maxCount of the oldest segments that end before generation, and what writers that
+// crashed have left of them.
 func (r *SegmentRepository) RemoveSegments(ctx context.Context, generation uint64, maxCount int) error {
 	keys, err := r.listKeys(ctx)
 	if err != nil {

@@ -80,7 +80,8 @@ func parseRecords(clusterPrefix string, keys []string) *ClusterRecords {
 			records.MarkedHistories = append(records.MarkedHistories, historyID)
 		}
 		_, err = fmt.Sscanf(strings.TrimPrefix(key, clusterPrefix), "outbox-0/%16x/", &historyID)
-		if err == nil && strings.HasSuffix(key, segmentSuffix) && !slices.Contains(records.ArchivedHistories, historyID) {
+		isSegment := err == nil && strings.HasSuffix(key, segmentSuffix)
+		if isSegment && !slices.Contains(records.ArchivedHistories, historyID) {
 			records.ArchivedHistories = append(records.ArchivedHistories, historyID)
 		}
 	}
@@ -104,7 +105,8 @@ func (h *History) BeginRestore(ctx context.Context) error {
 	}
 	records := parseRecords(h.prefix, keys)
 	if records.HasStarted || records.AnyKey != "" && !records.isRestoreTarget {
-		return permanentError{fmt.Errorf("cluster %q exists (backup_url has %s); put a new cluster_id in the cluster file",
+		return permanentError{fmt.Errorf(
+			"cluster %q exists (backup_url has %s); put a new cluster_id in the cluster file",
 			h.clusterID, records.AnyKey)}
 	}
 	ownKey := h.getRecordKey(restoringName)

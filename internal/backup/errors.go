@@ -17,7 +17,8 @@ func (e permanentError) Unwrap() error { return e.error }
 // permanentCodes are the errors of S3 that report a wrong configuration.
 var permanentCodes = []string{"AccessDenied", "InvalidAccessKeyId", "NoSuchBucket", "SignatureDoesNotMatch"}
 
-// IsPermanent reports whether err is a refusal, or shows a wrong URL or missing permissions. Other errors may be transient.
+// IsPermanent reports whether err is a refusal, or shows a wrong URL or missing permissions. Other errors may be
+// transient.
 func IsPermanent(err error) bool {
 	_, isRefusal := errors.AsType[permanentError](err)
 	return isRefusal || errors.Is(err, fs.ErrPermission) || slices.Contains(permanentCodes, getS3ErrorCode(err))

@@ -158,7 +158,8 @@ func TestRemovalsCountAsProgress(t *testing.T) {
 		history := openMarkedHistory(t, bucketURL, 1)
 		require.NoError(t, history.writeBytes(t.Context(), "object", nil))
 		var hasProgressed atomic.Bool
-		require.NoError(t, history.removeObject(WithTransferProgress(t.Context(), func() { hasProgressed.Store(true) }), "object"))
+		require.NoError(t,
+			history.removeObject(WithTransferProgress(t.Context(), func() { hasProgressed.Store(true) }), "object"))
 		require.True(t, hasProgressed.Load())
 	})
 }

@@ -72,7 +72,8 @@ func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error
 			syncedDirectoryCount++ // The bucket's own directory may be new.
 		}
 	}
-	bucket, err := callLocation(ctx, directory, func() (*blob.Bucket, error) { return blob.OpenBucket(ctx, parsed.String()) })
+	bucket, err := callLocation(ctx, directory,
+		func() (*blob.Bucket, error) { return blob.OpenBucket(ctx, parsed.String()) })
 	if err != nil {
 		return nil, permanentError{fmt.Errorf("open backup_url: %w", err)}
 	}
@@ -197,8 +198,8 @@ func (l *location) writeAndSync(ctx context.Context, key string, shape uploadSha
 		return err
 	}
 	output.Output = writer
-	// The mount may have gone since the first check. The temporary file exists now, and is renamed by path, so any later
-	// change of the mount fails the write.
+	// The mount may have gone since the first check. The temporary file exists now, and is renamed by path, so any
+	// later change of the mount fails the write.
 	if file != nil {
 		err = l.checkMarker(ctx)
 	}

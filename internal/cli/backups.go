@@ -37,7 +37,8 @@ func newBackupsCommand() *cobra.Command {
 		Short: "Make a new or emptied backup_url the cluster's backup location",
 		Long: `Write the cluster's marker to the backup_url of its outbox nodes, which then fill it with a new archive.
 Do this only if the previous location is lost or given up: its archive is what shows whether the disks are old.
-If a mount is missing, mount it instead. The command refuses while an outbox node finds the marker or cannot read its location.`,
+If a mount is missing, mount it instead. The command refuses while an outbox node finds the marker or cannot
+read its location.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := cluster.Load(configPath)
@@ -51,7 +52,8 @@ If a mount is missing, mount it instead. The command refuses while an outbox nod
 			return printResult(command, state, writeMarkerState)
 		},
 	}
-	mark.Flags().StringVar(&configPath, "config", "", "cluster file; with TLS, its tls_directory must have the operator certificate")
+	mark.Flags().StringVar(&configPath, "config", "",
+		"cluster file; with TLS, its tls_directory must have the operator certificate")
 	requireFlags(mark, "config")
 	command := newParentCommand("backups", "Manage the backup location")
 	command.AddCommand(mark)
@@ -71,7 +73,8 @@ func markBackupLocation(ctx context.Context, config *cluster.Config) (*markerSta
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
 	if len(state.MarkedNodes) == 0 {
-		err := callLocationService(ctx, dialer, state.unmarkedNodes[0], func(ctx context.Context, client locationClient) error {
+		writerName := state.unmarkedNodes[0]
+		err := callLocationService(ctx, dialer, writerName, func(ctx context.Context, client locationClient) error {
 			_, err := client.WriteMarker(ctx, &outboxpb.WriteMarkerRequest{})
 			return err
 		})
@@ -84,22 +87,25 @@ func markBackupLocation(ctx context.Context, config *cluster.Config) (*markerSta
 		state.IsNew = true
 	}
 	if len(state.unmarkedNodes) > 0 {
-		return nil, fmt.Errorf("the backup location of %s has the marker, but that of %s is another one; correct its mount or backup_url",
+		return nil, fmt.Errorf("the backup location of %s has the marker, but that of %s is another one; "+
+			"correct its mount or backup_url",
 			strings.Join(state.MarkedNodes, ", "), strings.Join(state.unmarkedNodes, ", "))
 	}
 	return state, nil
 }
 
-// checkMarkers returns an error if a node cannot read its location, which may be the marked one, or if no majority answers.
+// checkMarkers returns an error if a node cannot read its location, which may be the marked one, or if no majority
+// answers.
 func checkMarkers(ctx context.Context, dialer *node.Dialer, config *cluster.Config) (*markerState, error) {
 	state := &markerState{UnreachableNodes: map[string]string{}}
 	var lastErr error
 	for _, spec := range config.ListOutboxNodes() {
 		var response *outboxpb.CheckMarkerResponse
-		err := callLocationService(ctx, dialer, spec.Name, func(ctx context.Context, client locationClient) (err error) {
+		checkMarker := func(ctx context.Context, client locationClient) (err error) {
 			response, err = client.CheckMarker(ctx, &outboxpb.CheckMarkerRequest{})
 			return err
-		})
+		}
+		err := callLocationService(ctx, dialer, spec.Name, checkMarker)
 		switch {
 		case apierror.GetReason(err) == apierror.OutboxUnavailable:
 			return nil, err
@@ -113,14 +119,17 @@ func checkMarkers(ctx context.Context, dialer *node.Dialer, config *cluster.Conf
 		}
 	}
 	if answerCount := len(state.MarkedNodes) + len(state.unmarkedNodes); answerCount <= len(state.UnreachableNodes) {
-		return nil, fmt.Errorf("only %d of %d outbox nodes answer, and a majority must: %w", answerCount, len(config.ListOutboxNodes()), lastErr)
+		return nil, fmt.Errorf("only %d of %d outbox nodes answer, and a majority must: %w", answerCount,
+			len(config.ListOutboxNodes()), lastErr)
 	}
 	return state, nil
 }
 
 type locationClient = outboxpb.BackupLocationServiceClient
 
-func callLocationService(ctx context.Context, dialer *node.Dialer, name string, call func(context.Context, locationClient) error) error {
+func callLocationService(
+	ctx context.Context, dialer *node.Dialer, name string, call func(context.Context, locationClient) error,
+) error {
 	connection, err := dialer.Dial(name)
 	if err != nil {
 		return err
@@ -132,7 +141,8 @@ func callLocationService(ctx context.Context, dialer *node.Dialer, name string, 
 
 func writeMarkerState(writer io.Writer, state *markerState) {
 	if state.IsNew {
-		fmt.Fprintln(writer, "The backup location is marked. The cluster can be restored from it once every shard has a backup there.")
+		fmt.Fprintln(writer,
+			"The backup location is marked. The cluster can be restored from it once every shard has a backup there.")
 	} else {
 		fmt.Fprintln(writer, "The backup location has the marker already.")
 	}

@@ -21,11 +21,15 @@ type fakeLocation struct {
 	err      error
 }
 
-func (l *fakeLocation) CheckMarker(context.Context, *outboxpb.CheckMarkerRequest) (*outboxpb.CheckMarkerResponse, error) {
+func (l *fakeLocation) CheckMarker(
+	context.Context, *outboxpb.CheckMarkerRequest,
+) (*outboxpb.CheckMarkerResponse, error) {
 	return &outboxpb.CheckMarkerResponse{IsMarked: l.isMarked.Load()}, l.err
 }
 
-func (l *fakeLocation) WriteMarker(context.Context, *outboxpb.WriteMarkerRequest) (*outboxpb.WriteMarkerResponse, error) {
+func (l *fakeLocation) WriteMarker(
+	context.Context, *outboxpb.WriteMarkerRequest,
+) (*outboxpb.WriteMarkerResponse, error) {
 	l.isMarked.Store(true)
 	return &outboxpb.WriteMarkerResponse{}, nil
 }

@@ -82,7 +82,7 @@ it discards. Until the nodes start, it can be repeated with other flags.`,
 	command.Flags().StringVar(&options.SourceID, "from", "", "cluster_id of the lost cluster")
 	command.Flags().Uint64Var(&options.MaxGeneration, "max-generation", 0, "restore no later generation than this one")
 	command.Flags().BoolVar(&options.KeepsLaterWrites, "keep-later-writes", false,
-		"keep what other outbox sets acknowledged after a write that one set has not archived, although that write is lost")
+		"keep what other outbox sets acknowledged after a write that one set has not archived")
 	command.Flags().DurationVar(&options.RetryTimeout, "retry-timeout", restore.DefaultRetryTimeout,
 		"how long to repeat an operation on backup_url that fails")
 	requireFlags(command, "config", "from")
@@ -93,11 +93,13 @@ func newRestoreResult(clusterID string, manifest *outboxpb.RestoreManifest) rest
 	result := restoreResult{
 		ClusterID: clusterID, SourceClusterID: manifest.SourceClusterId, IsOpen: manifest.Genesis.OpenGeneration != 0,
 		RestoredGeneration: manifest.SourceCut.Generation, FirstGeneration: manifest.Genesis.Generation,
-		Streams: []restoredStream{}, UnfinishedBackfills: []namedBackfill{}, ConsistentGeneration: manifest.ConsistentGeneration,
+		Streams: []restoredStream{}, UnfinishedBackfills: []namedBackfill{},
+		ConsistentGeneration: manifest.ConsistentGeneration,
 	}
 	if discarded := manifest.Discarded; discarded != nil {
 		result.Discarded = &discardedWrites{
-			LastGeneration: discarded.LastGeneration, EventCount: discarded.EventCount, IsKeepable: discarded.IsKeepable,
+			LastGeneration: discarded.LastGeneration, EventCount: discarded.EventCount,
+			IsKeepable:        discarded.IsKeepable,
 			TransactionCounts: discarded.TransactionCounts, DamagedSegmentCount: discarded.DamagedSegmentCount,
 		}
 	}
@@ -110,7 +112,8 @@ func newRestoreResult(clusterID string, manifest *outboxpb.RestoreManifest) rest
 	for _, backfill := range manifest.SourceCut.Backfills {
 		mayLackChunks := manifest.ConsistentGeneration != 0 && backfill.EndGeneration > manifest.ConsistentGeneration
 		if backfill.EndGeneration == 0 || mayLackChunks {
-			result.UnfinishedBackfills = append(result.UnfinishedBackfills, namedBackfill{apierror.GetStoreName(backfill.Store), backfill.Name})
+			result.UnfinishedBackfills = append(result.UnfinishedBackfills,
+				namedBackfill{apierror.GetStoreName(backfill.Store), backfill.Name})
 		}
 	}
 	return result
@@ -147,9 +150,11 @@ func writeRestoreResult(writer io.Writer, result restoreResult) {
 }
 
 func writeDiscardedWrites(writer io.Writer, discarded *discardedWrites) {
-	fmt.Fprintf(writer, "Discarded: %d archived events, up to generation %d.\n", discarded.EventCount, discarded.LastGeneration)
+	fmt.Fprintf(writer, "Discarded: %d archived events, up to generation %d.\n", discarded.EventCount,
+		discarded.LastGeneration)
 	for _, name := range slices.Sorted(maps.Keys(discarded.TransactionCounts)) {
-		fmt.Fprintf(writer, "Discarded: %d transactions of stream %s.\n", discarded.TransactionCounts[name], quoteIfUnsafe(name))
+		fmt.Fprintf(writer, "Discarded: %d transactions of stream %s.\n", discarded.TransactionCounts[name],
+			quoteIfUnsafe(name))
 	}
 	if discarded.DamagedSegmentCount > 0 {
 		fmt.Fprintf(writer, "Discarded: the events of %d damaged segments.\n", discarded.DamagedSegmentCount)

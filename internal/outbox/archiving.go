@@ -17,9 +17,12 @@ func newArchive(env *environment, groups *groups) *archive.Archive {
 }
 
 // newArchiver connects an archiver to the members of this node.
-func newArchiver(env *environment, groups *groups, generations *feed.Feed, setArchive *archive.Archive) *archiver.Archiver {
+func newArchiver(
+	env *environment, groups *groups, generations *feed.Feed, setArchive *archive.Archive,
+) *archiver.Archiver {
 	config := archiver.Config{
-		Node: env.node, Cuts: groups.cuts, Feed: generations, Archive: setArchive, Failures: env.metrics.archiveFailures,
+		Node: env.node, Cuts: groups.cuts, Feed: generations, Archive: setArchive,
+		Failures: env.metrics.archiveFailures,
 		ListMembers: func() []string {
 			members, _ := groups.memberOrder.watchMembers()
 			return members

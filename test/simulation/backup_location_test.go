@@ -101,7 +101,8 @@ func TestColdStartWithALostLocationWaitsForTheOperator(t *testing.T) {
 }
 
 func appendNode(c *simulation.Cluster, id string) {
-	c.WaitForOutput("append -", fmt.Sprintf(`{"put_node": {"id": %q, "type": "type-%[1]s"}}`+"\n"+`{"end": true}`+"\n", id), "")
+	c.WaitForOutput("append -",
+		fmt.Sprintf(`{"put_node": {"id": %q, "type": "type-%[1]s"}}`+"\n"+`{"end": true}`+"\n", id), "")
 }
 
 // requireNodes requires that exactly the nodes named expected exist among ids.

@@ -198,7 +198,9 @@ func (a *Archiver) isMemberServing(ctx context.Context, member string) bool {
 
 // extendArchive writes segments until the archive reaches available, or shouldWrite returns false. It prepares each
 // during the upload of the previous one. Uploads do not overlap, so they leave no gap.
-func (a *Archiver) extendArchive(ctx context.Context, head *outboxpb.Cut, available uint64, shouldWrite func() bool) error {
+func (a *Archiver) extendArchive(
+	ctx context.Context, head *outboxpb.Cut, available uint64, shouldWrite func() bool,
+) error {
 	var upload errgroup.Group
 	nextLimit := a.segmentLimit
 	segments := a.config.Archive.GetSegments()

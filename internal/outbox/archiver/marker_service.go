@@ -20,7 +20,9 @@ type MarkerService struct {
 func (a *Archiver) NewMarkerService() *MarkerService { return &MarkerService{config: a.config} }
 
 // CheckMarker implements BackupLocationService.
-func (s *MarkerService) CheckMarker(context.Context, *outboxpb.CheckMarkerRequest) (*outboxpb.CheckMarkerResponse, error) {
+func (s *MarkerService) CheckMarker(
+	context.Context, *outboxpb.CheckMarkerRequest,
+) (*outboxpb.CheckMarkerResponse, error) {
 	response := &outboxpb.CheckMarkerResponse{}
 	return response, s.callHistory(func(ctx context.Context, history *backup.History) error {
 		err := history.CheckMarker(ctx)
@@ -33,7 +35,9 @@ func (s *MarkerService) CheckMarker(context.Context, *outboxpb.CheckMarkerReques
 }
 
 // WriteMarker implements BackupLocationService.
-func (s *MarkerService) WriteMarker(context.Context, *outboxpb.WriteMarkerRequest) (*outboxpb.WriteMarkerResponse, error) {
+func (s *MarkerService) WriteMarker(
+	context.Context, *outboxpb.WriteMarkerRequest,
+) (*outboxpb.WriteMarkerResponse, error) {
 	err := s.callHistory(func(ctx context.Context, history *backup.History) error { return history.WriteMarker(ctx) })
 	if err != nil {
 		return nil, err
@@ -45,7 +49,8 @@ func (s *MarkerService) WriteMarker(context.Context, *outboxpb.WriteMarkerReques
 func (s *MarkerService) callHistory(request func(context.Context, *backup.History) error) error {
 	head := s.config.Cuts.GetHeadCut()
 	if head == nil {
-		return apierror.New(apierror.OutboxUnavailable, "%s does not know the cluster's history yet", s.config.Node.Name)
+		return apierror.New(apierror.OutboxUnavailable, "%s does not know the cluster's history yet",
+			s.config.Node.Name)
 	}
 	if err := s.config.Archive.CallHistory(head.HistoryId, request); err != nil {
 		return apierror.New(apierror.OutboxUnavailable, "%s cannot use backup_url: %v", s.config.Node.Name, err)

@@ -20,7 +20,8 @@ type segmentBuilder struct {
 }
 
 // prepareSegment returns the segment that follows segments, or nil if they reach available.
-func (b *segmentBuilder) prepareSegment(ctx context.Context, head *outboxpb.Cut, segments backup.Segments, available uint64, maxBytes int,
+func (b *segmentBuilder) prepareSegment(
+	ctx context.Context, head *outboxpb.Cut, segments backup.Segments, available uint64, maxBytes int,
 ) (*archive.EncodedSegment, error) {
 	segment, err := b.buildNextSegment(ctx, head, segments, available, maxBytes)
 	if segment == nil || err != nil {
@@ -39,7 +40,8 @@ func (b *segmentBuilder) prepareSegment(ctx context.Context, head *outboxpb.Cut,
 // buildNextSegment fills the first gap of segments, or continues them. The logs may no longer have what follows, if
 // segments were lost or the location is new. It then begins with the oldest generation that they have, so that the
 // archive reaches the backups that were written meanwhile.
-func (b *segmentBuilder) buildNextSegment(ctx context.Context, head *outboxpb.Cut, segments backup.Segments, available uint64, maxBytes int,
+func (b *segmentBuilder) buildNextSegment(
+	ctx context.Context, head *outboxpb.Cut, segments backup.Segments, available uint64, maxBytes int,
 ) (*outboxpb.ArchiveSegment, error) {
 	// The first segment includes the trim generation, because that can be the generation of every backup.
 	trimGeneration := b.config.Archive.GetTrimGeneration(head)
@@ -56,8 +58,9 @@ func (b *segmentBuilder) buildNextSegment(ctx context.Context, head *outboxpb.Cu
 	return b.buildSegment(ctx, b.findLogStart(ctx, segments.GetEnd(), available), available, maxBytes)
 }
 
-// findLogStart returns the lowest generation from first and below available after which the logs still have a whole segment.
-// One generation proves nothing, because it can be read if it is cached or has no entry of a trimmed partition.
+// findLogStart returns the lowest generation from first and below available after which the logs still have a whole
+// segment. One generation proves nothing, because it can be read if it is cached or has no entry of a trimmed
+// partition.
 func (b *segmentBuilder) findLogStart(ctx context.Context, first, available uint64) uint64 {
 	path := b.config.Cuts.GetLineage()
 	firstCount := path.CountThrough(first)
@@ -69,7 +72,9 @@ func (b *segmentBuilder) findLogStart(ctx context.Context, first, available uint
 }
 
 // buildSegment returns the generations that follow after, up to last: the first one, and as many more as fit maxBytes.
-func (b *segmentBuilder) buildSegment(ctx context.Context, after, last uint64, maxBytes int) (*outboxpb.ArchiveSegment, error) {
+func (b *segmentBuilder) buildSegment(
+	ctx context.Context, after, last uint64, maxBytes int,
+) (*outboxpb.ArchiveSegment, error) {
 	// The first generation of the history or of an epoch has no entries, so it stands for the number before it.
 	previous, err := b.config.Cuts.ReadCuts(ctx, max(after, 1), 1)
 	if err != nil {
@@ -87,7 +92,8 @@ func (b *segmentBuilder) buildSegment(ctx context.Context, after, last uint64, m
 			return nil, err
 		}
 		for _, generation := range generations {
-			// The changes count towards maxBytes: each has its stream's source checkpoint, which can far exceed the events.
+			// The changes count towards maxBytes: each has its stream's source checkpoint, which can far exceed the
+			// events.
 			for _, reader := range readers {
 				if err := reader.addChanges(generation, generations[len(generations)-1].Cut); err != nil {
 					return nil, err
@@ -111,7 +117,8 @@ func (b *segmentBuilder) findStreams(ctx context.Context, historyID, generation 
 		return b.streams
 	}
 	if generation > 0 && !b.config.Cuts.GetLineage().HasSkipped(generation) {
-		if loaded, err := b.config.Archive.LoadSegment(ctx, historyID, generation); err == nil && len(loaded.Partitions) > 0 {
+		loaded, err := b.config.Archive.LoadSegment(ctx, historyID, generation)
+		if err == nil && len(loaded.Partitions) > 0 {
 			return archive.ComputeFinalStreams(archive.TruncateSegment(loaded, generation))
 		}
 	}

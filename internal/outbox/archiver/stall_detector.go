@@ -43,12 +43,13 @@ const (
 	// MinSegmentLimit and maxSegmentLimit bound the size limit of a segment, which only a single generation may exceed.
 	MinSegmentLimit = 4 << 20
 	maxSegmentLimit = 32 << 20
-	// maxSegmentGrowth bounds the ratio of the limit to the previous segment, because buffers hide the rate of a small upload.
+	// maxSegmentGrowth bounds the ratio of the limit to the previous segment, because buffers hide the rate of a small
+	// upload.
 	maxSegmentGrowth = 4
 )
 
-// computeSegmentLimit returns the size of a segment that takes a third of the timeout at the rate of the previous upload.
-// The other nodes would take a longer upload for a stall, and their copies would slow a shared link further.
+// computeSegmentLimit returns the size of a segment that takes a third of the timeout at the rate of the previous
+// upload. The other nodes would take a longer upload for a stall, and their copies would slow a shared link further.
 func (d *stallDetector) computeSegmentLimit(previousBytes int, previousDuration time.Duration) int {
 	growth := min(d.timeout.Seconds()/3/previousDuration.Seconds(), maxSegmentGrowth)
 	return min(max(int(float64(previousBytes)*growth), MinSegmentLimit), maxSegmentLimit)

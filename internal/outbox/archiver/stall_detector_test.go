@@ -30,8 +30,10 @@ func TestSegmentLimitFollowsTheUploadRate(t *testing.T) {
 		expected  int
 	}{
 		{0, 0, MinSegmentLimit}, {1000, time.Microsecond, MinSegmentLimit}, {4 << 20, time.Second, 16 << 20},
-		{16 << 20, time.Second, maxSegmentLimit}, {32 << 20, 24 * time.Second, 8 << 20}, {32 << 20, time.Minute, MinSegmentLimit},
+		{16 << 20, time.Second, maxSegmentLimit}, {32 << 20, 24 * time.Second, 8 << 20},
+		{32 << 20, time.Minute, MinSegmentLimit},
 	} {
-		require.Equal(t, upload.expected, detector.computeSegmentLimit(upload.byteCount, upload.duration), "%+v", upload)
+		require.Equal(t, upload.expected, detector.computeSegmentLimit(upload.byteCount, upload.duration), "%+v",
+			upload)
 	}
 }

@@ -6,7 +6,8 @@ import (
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
-// streamReadAheadBytes bounds one read of a partition's log, and so the changes that are buffered for later generations.
+// streamReadAheadBytes bounds one read of a partition's log, and so the changes that are buffered for later
+// generations.
 const streamReadAheadBytes = 1 << 20
 
 // streamChangeReader reads what the entries of one partition do to its streams, for consecutive generations.
@@ -19,7 +20,9 @@ type streamChangeReader struct {
 
 // newStreamChangeReader returns a reader that begins after the cut previous.
 func newStreamChangeReader(partition Partition, previous *outboxpb.Cut) *streamChangeReader {
-	return &streamChangeReader{partition: partition, nextOffset: outboxpb.GetCoveredOffset(previous, partition.Index) + 1}
+	return &streamChangeReader{
+		partition: partition, nextOffset: outboxpb.GetCoveredOffset(previous, partition.Index) + 1,
+	}
 }
 
 // addChanges adds the last change of each stream to generation. It reads ahead at most to lastCut.
@@ -40,10 +43,11 @@ func (r *streamChangeReader) addChanges(generation *outboxpb.ArchivedGeneration,
 		if r.nextOffset > coveredOffset {
 			return nil
 		}
-		var err error
-		if r.nextOffset, err = entry.VisitLog(r.partition.Group, r.nextOffset, lastOffset, streamReadAheadBytes, r.bufferEntry); err != nil {
+		next, err := entry.VisitLog(r.partition.Group, r.nextOffset, lastOffset, streamReadAheadBytes, r.bufferEntry)
+		if err != nil {
 			return err
 		}
+		r.nextOffset = next
 	}
 }
 

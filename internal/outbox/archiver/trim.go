@@ -17,7 +17,8 @@ const backupListingFactor = 30
 func (a *Archiver) RemoveSegments(ctx context.Context) error {
 	setArchive := a.config.Archive
 	var listingTime time.Time
-	return wait.Repeat(ctx, a.config.Node.Logger, listingIntervalFactor*a.interval, "cannot trim the archive", func() error {
+	interval := listingIntervalFactor * a.interval
+	return wait.Repeat(ctx, a.config.Node.Logger, interval, "cannot trim the archive", func() error {
 		head := a.config.Cuts.GetHeadCut()
 		if head == nil || !a.needsBackupListing(head, time.Since(listingTime)) {
 			return nil
@@ -34,9 +35,11 @@ func (a *Archiver) RemoveSegments(ctx context.Context) error {
 	})
 }
 
-// needsBackupListing reports whether a listing of the backups, of which the latest has the given age, may change anything.
+// needsBackupListing reports whether a listing of the backups, of which the latest has the given age, may change
+// anything.
 func (a *Archiver) needsBackupListing(head *outboxpb.Cut, age time.Duration) bool {
-	// The trim generation follows the second-newest backups, so it does not show the newest ones, which make a table due.
+	// The trim generation follows the second-newest backups, so it does not show the newest ones, which make a table
+	// due.
 	if a.isWriter.Load() && a.isTableOmitted.Load() {
 		return true
 	}

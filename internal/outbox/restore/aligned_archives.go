@@ -24,10 +24,11 @@ type segmentID struct {
 // segmentReader returns a segment that the caller may modify, or a damageError.
 type segmentReader func(context.Context, segmentID) (*outboxpb.ArchiveSegment, error)
 
-// alignedArchives brings the archives of the outbox sets to one end, with segments that it derives from the stored ones.
+// alignedArchives brings the archives of the outbox sets to one end, with segments that it derives from the stored
+// ones.
 //
-// A set that was lost before the others has not archived their last generations. The cuts in their archives show whether
-// it had entries in those. Up to the first that it had, its share of each generation is known to be empty.
+// A set that was lost before the others has not archived their last generations. The cuts in their archives show
+// whether it had entries in those. Up to the first that it had, its share of each generation is known to be empty.
 type alignedArchives struct {
 	// inventory includes the derived segments.
 	*inventory
@@ -40,7 +41,8 @@ type alignedArchives struct {
 
 func newAlignedArchives(outbox *cluster.Outbox, objects *inventory, readStored segmentReader) *alignedArchives {
 	return &alignedArchives{
-		inventory: objects.clone(), outbox: outbox, readStored: readStored, derived: map[segmentID]*outboxpb.ArchiveSegment{},
+		inventory: objects.clone(), outbox: outbox, readStored: readStored,
+		derived: map[segmentID]*outboxpb.ArchiveSegment{},
 	}
 }
 
@@ -81,7 +83,8 @@ func (a *alignedArchives) skipLostWrites(ctx context.Context, longest int) error
 	}
 	// A later backup has its shard's part of the lost transactions, which the other shards would lack.
 	for shard, backups := range a.backups {
-		a.backups[shard] = slices.DeleteFunc(backups, func(b backup.Backup) bool { return b.Generation > a.consistentGeneration })
+		a.backups[shard] = slices.DeleteFunc(backups,
+			func(b backup.Backup) bool { return b.Generation > a.consistentGeneration })
 	}
 	return nil
 }
@@ -146,8 +149,11 @@ func (a *alignedArchives) extendArchive(ctx context.Context, set, longest int, s
 	return nil
 }
 
-// deriveEmptySegment returns the successor of previous that has the cuts of other, a segment of another set. It may have none.
-func (a *alignedArchives) deriveEmptySegment(previous, other *outboxpb.ArchiveSegment, skipsWrites bool) *outboxpb.ArchiveSegment {
+// deriveEmptySegment returns the successor of previous that has the cuts of other, a segment of another set. It may
+// have none.
+func (a *alignedArchives) deriveEmptySegment(
+	previous, other *outboxpb.ArchiveSegment, skipsWrites bool,
+) *outboxpb.ArchiveSegment {
 	last := archive.GetLastCut(previous)
 	segment := &outboxpb.ArchiveSegment{
 		Set: previous.Set, AfterGeneration: last.Generation, Partitions: archive.ComputeFinalStreams(previous),
@@ -167,7 +173,8 @@ func (a *alignedArchives) deriveEmptySegment(previous, other *outboxpb.ArchiveSe
 
 func (a *alignedArchives) hasSetAdvanced(set int, earlier, later *outboxpb.Cut) bool {
 	for index := range earlier.Offsets {
-		hasAdvanced := later.Offsets[index] != earlier.Offsets[index] || later.ByteCounts[index] != earlier.ByteCounts[index]
+		hasAdvanced := later.Offsets[index] != earlier.Offsets[index] ||
+			later.ByteCounts[index] != earlier.ByteCounts[index]
 		if hasAdvanced && a.outbox.GetPartitionSet(index) == set {
 			return true
 		}
@@ -210,10 +217,12 @@ func (a *alignedArchives) addMissingTable(ctx context.Context, segment *outboxpb
 		return err
 	}
 	if streams == nil {
-		err := fmt.Errorf("the archive of outbox set %d lacks the streams at generation %d, because it lacks generation %d",
+		err := fmt.Errorf("the archive of outbox set %d lacks the streams at generation %d, "+
+			"because it lacks generation %d",
 			set, last.Generation, oldestRequired)
 		return &damageError{err, func(objects *inventory) {
-			objects.archives[set] = slices.DeleteFunc(objects.archives[set], func(key backup.Segment) bool { return key.After >= oldestRequired })
+			objects.archives[set] = slices.DeleteFunc(objects.archives[set],
+				func(key backup.Segment) bool { return key.After >= oldestRequired })
 		}}
 	}
 	segment.Partitions = streams

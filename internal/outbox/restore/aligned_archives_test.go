@@ -12,12 +12,16 @@ import (
 )
 
 func TestGapAfterTheStreamTableGivesAnEarlierGeneration(t *testing.T) {
-	objects := &inventory{backups: [][]backup.Backup{{{Generation: 5}, {Generation: 1}}}, archives: make([]backup.Segments, 1)}
+	objects := &inventory{
+		backups: [][]backup.Backup{{{Generation: 5}, {Generation: 1}}}, archives: make([]backup.Segments, 1),
+	}
 	segments := map[segmentID]*outboxpb.ArchiveSegment{}
 	var newest *outboxpb.ArchiveSegment
 	for _, generation := range []uint64{1, 2, 4, 5, 6} {
 		cut := &outboxpb.Cut{Generation: generation, Offsets: []uint64{generation}}
-		newest = &outboxpb.ArchiveSegment{AfterGeneration: generation - 1, Generations: []*outboxpb.ArchivedGeneration{{Cut: cut}}}
+		newest = &outboxpb.ArchiveSegment{
+			AfterGeneration: generation - 1, Generations: []*outboxpb.ArchivedGeneration{{Cut: cut}},
+		}
 		if generation == 1 {
 			newest.Partitions = []*outboxpb.PartitionStreams{{}}
 		}

@@ -64,7 +64,8 @@ func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	return manifest, options.retryOperation(ctx, func(ctx context.Context) error { return c.target.FinishRestore(ctx, encoded) })
+	return manifest, options.retryOperation(ctx,
+		func(ctx context.Context) error { return c.target.FinishRestore(ctx, encoded) })
 }
 
 // createManifest requires that copyObjects has succeeded.
@@ -171,14 +172,16 @@ func (c *copier) copyBackup(ctx context.Context, shard int, selected backup.Back
 		if err == nil {
 			return nil
 		}
-		err = fmt.Errorf("copy the backup of %s shard %d at generation %d: %w", storeName, identity.Shard, selected.Generation, err)
+		err = fmt.Errorf("copy the backup of %s shard %d at generation %d: %w", storeName, identity.Shard,
+			selected.Generation, err)
 		if errors.Is(sourceErr, storekit.ErrCorrupt) || backup.IsNotFound(sourceErr) {
 			return newBackupDamage(err, shard, selected)
 		}
 		return err
 	})
 	if err == nil {
-		c.source.options.Logger.Info("copied backup", "store", storeName, "shard", identity.Shard, "generation", selected.Generation)
+		c.source.options.Logger.Info("copied backup", "store", storeName, "shard", identity.Shard, "generation",
+			selected.Generation)
 	}
 	return err
 }
@@ -198,7 +201,8 @@ func (c *copier) rewriteBackup(ctx context.Context, shard int, selected backup.B
 	}
 	state := reader.State
 	if state.HistoryId != c.source.historyID || state.Generation != selected.Generation || state.Control == nil {
-		err := fmt.Errorf("%w: it holds generation %d of history %016x", storekit.ErrCorrupt, state.Generation, state.HistoryId)
+		err := fmt.Errorf("%w: it holds generation %d of history %016x", storekit.ErrCorrupt, state.Generation,
+			state.HistoryId)
 		return err, err
 	}
 	c.recordSchema(state.Control.Schema)
@@ -209,7 +213,8 @@ func (c *copier) rewriteBackup(ctx context.Context, shard int, selected backup.B
 	targetIdentity.ClusterId = c.config.ClusterID
 	snapshot := &checkpointSnapshot{reader: reader}
 	writeCopy := func(output io.Writer) error { return checkpoint.Write(ctx, output, targetIdentity, snapshot, nil) }
-	err = c.target.GetBackups(targetIdentity).WriteBackup(ctx, selected.Generation, backup.Backup{}, writeCopy, func() {})
+	err = c.target.GetBackups(targetIdentity).WriteBackup(ctx, selected.Generation, backup.Backup{}, writeCopy,
+		func() {})
 	return snapshot.readErr, err
 }
 

@@ -20,7 +20,8 @@ type discardCounter struct {
 
 // countDiscardedWrites returns what archives, which is indexed by set, has after the generation that manifest restores,
 // or nil if that is no write. It ignores a transaction that is archived in part, because it cannot be restored.
-func countDiscardedWrites(ctx context.Context, archives []backup.Segments, read segmentReader, manifest *outboxpb.RestoreManifest,
+func countDiscardedWrites(
+	ctx context.Context, archives []backup.Segments, read segmentReader, manifest *outboxpb.RestoreManifest,
 ) (*outboxpb.DiscardedWrites, error) {
 	counter := &discardCounter{
 		DiscardedWrites: &outboxpb.DiscardedWrites{TransactionCounts: map[string]uint64{}},
@@ -43,7 +44,9 @@ func countDiscardedWrites(ctx context.Context, archives []backup.Segments, read 
 }
 
 // addArchive counts the complete generations of segments that follow after.
-func (c *discardCounter) addArchive(ctx context.Context, set int, segments backup.Segments, read segmentReader, after uint64) error {
+func (c *discardCounter) addArchive(
+	ctx context.Context, set int, segments backup.Segments, read segmentReader, after uint64,
+) error {
 	last := segments.FindCompleteGeneration(math.MaxUint64)
 	c.LastGeneration = max(c.LastGeneration, last)
 	for _, key := range segments {

@@ -9,8 +9,8 @@ import (
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
-// newManifest returns the state in which the restored cluster starts. cut, schema and partitions are those of the restored
-// generation. An open backfill and the parts of an uncommitted transaction end there.
+// newManifest returns the state in which the restored cluster starts. cut, schema and partitions are those of the
+// restored generation. An open backfill and the parts of an uncommitted transaction end there.
 func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut, schema *genpinv1.Schema,
 	partitions []*outboxpb.PartitionStreams,
 ) *outboxpb.RestoreManifest {
@@ -35,7 +35,8 @@ func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut
 			restored.Streams = append(restored.Streams, &outboxpb.StreamRecord{
 				Name: record.Name, Epoch: generation, NextSequence: record.NextSequence, Checkpoint: record.Checkpoint,
 				SourceMarker: record.SourceMarker, SourceStatus: record.SourceStatus, IsTemporary: record.IsTemporary,
-				MaxSourceLag: record.MaxSourceLag, WriteSet: record.WriteSet, IsWriteSetDeclared: record.IsWriteSetDeclared,
+				MaxSourceLag: record.MaxSourceLag, WriteSet: record.WriteSet,
+				IsWriteSetDeclared: record.IsWriteSetDeclared,
 			})
 		}
 		manifest.Partitions = append(manifest.Partitions, restored)
@@ -46,8 +47,9 @@ func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut
 // newGenesisSegment returns the segment of a set that leads from the restored generation to the genesis record.
 func newGenesisSegment(manifest *outboxpb.RestoreManifest, outbox *cluster.Outbox, set int) *outboxpb.ArchiveSegment {
 	segment := &outboxpb.ArchiveSegment{
-		Set: uint32(set), AfterGeneration: manifest.SourceCut.Generation, Generations: []*outboxpb.ArchivedGeneration{{Cut: manifest.Genesis}},
-		Lineage: manifest.Genesis.Lineage,
+		Set: uint32(set), AfterGeneration: manifest.SourceCut.Generation,
+		Generations: []*outboxpb.ArchivedGeneration{{Cut: manifest.Genesis}},
+		Lineage:     manifest.Genesis.Lineage,
 	}
 	for index, partition := range manifest.Partitions {
 		if outbox.GetPartitionSet(index) == set {

@@ -38,8 +38,8 @@ type plan struct {
 	chains []backup.Segments
 }
 
-// createPlan returns the plan for the newest generation that holds no partial transaction, and that every shard reaches from
-// one of its backups through the archives of all sets.
+// createPlan returns the plan for the newest generation that holds no partial transaction, and that every shard reaches
+// from one of its backups through the archives of all sets.
 func (i *inventory) createPlan() (*plan, error) {
 	var generation uint64 = math.MaxUint64
 	var cause error
@@ -58,7 +58,8 @@ func (i *inventory) createPlan() (*plan, error) {
 			end := max(chain.GetEnd(), first)
 			if end < candidate.generation {
 				generation = min(generation, segments.FindCompleteGeneration(end))
-				cause = fmt.Errorf("a shard has no intact backup from generation %d to %d, and the archive of outbox set %d lacks generation %d",
+				cause = fmt.Errorf("a shard has no intact backup from generation %d to %d, "+
+					"and the archive of outbox set %d lacks generation %d",
 					end+1, candidate.generation, set, end+1)
 			}
 			candidate.chains = append(candidate.chains, trimChain(chain, candidate.generation))
@@ -79,7 +80,8 @@ func trimChain(chain backup.Segments, generation uint64) backup.Segments {
 func (i *inventory) selectBackups(generation uint64) *plan {
 	selected := &plan{generation: generation, oldestBackup: generation, backups: make([]backup.Backup, len(i.backups))}
 	for shard, backups := range i.backups {
-		if index := slices.IndexFunc(backups, func(b backup.Backup) bool { return b.Generation <= generation }); index >= 0 {
+		index := slices.IndexFunc(backups, func(b backup.Backup) bool { return b.Generation <= generation })
+		if index >= 0 {
 			selected.backups[shard] = backups[index]
 		}
 		selected.oldestBackup = min(selected.oldestBackup, selected.backups[shard].Generation)

@@ -1,8 +1,8 @@
 // Package restore creates a cluster from the backups and the archive of a lost one. See journal/archive-and-restore.md.
 //
-// It copies each shard's backup and the archive up to one generation to the new cluster's prefix of the backup location, and
-// then writes a manifest. The new outbox begins with the manifest's genesis record, and the empty stores recover as they always do.
-// Invariants:
+// It copies each shard's backup and the archive up to one generation to the new cluster's prefix of the backup
+// location, and then writes a manifest. The new outbox begins with the manifest's genesis record, and the empty stores
+// recover as they always do. Invariants:
 //   - No object of the lost cluster is changed, and the new cluster cannot start before the manifest exists.
 //   - The new cluster has another cluster_id, so it refuses the tokens and the data directories of the lost one.
 //   - Its generations and stream epochs are above all of the lost cluster's.
@@ -41,8 +41,9 @@ type Options struct {
 	Logger       *slog.Logger
 }
 
-// Run restores a lost cluster into the one that config describes, and returns the manifest. If that was done before with
-// the same options and the cluster has not started, it only returns the manifest, or an error if the source has advanced since.
+// Run restores a lost cluster into the one that config describes, and returns the manifest. If that was done before
+// with the same options and the cluster has not started, it only returns the manifest, or an error if the source has
+// advanced since.
 func Run(ctx context.Context, config *cluster.Config, options *Options) (*outboxpb.RestoreManifest, error) {
 	manifest, err := restoreCluster(ctx, config, options)
 	if err != nil {
@@ -50,8 +51,10 @@ func Run(ctx context.Context, config *cluster.Config, options *Options) (*outbox
 	}
 	// This is no error, because the nodes may run as the caller, who may be unable to change an owner.
 	if err := backup.CopyOwner(ctx, config.BackupURL, options.SourceID, config.ClusterID); err != nil {
-		options.Logger.Warn("cannot give the restored files the owner of the source; unless the nodes run as the current user, "+
-			"change the owner of the new cluster's directory in backup_url", "cluster_id", config.ClusterID, "error", err)
+		options.Logger.Warn("cannot give the restored files the owner of the source; "+
+			"unless the nodes run as the current user, "+
+			"change the owner of the new cluster's directory in backup_url", "cluster_id", config.ClusterID, "error",
+			err)
 	}
 	return manifest, nil
 }
@@ -104,7 +107,8 @@ func restoreObjects(ctx context.Context, config *cluster.Config, lost *source, o
 	if err != nil {
 		return nil, err
 	}
-	lost.options.Logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup", selected.oldestBackup)
+	lost.options.Logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup",
+		selected.oldestBackup)
 	attempt := &copier{
 		config: config, source: lost, archives: aligned, plan: selected, historyID: historyID,
 		target: lost.history.GetRestoreTarget(config.ClusterID, historyID),
@@ -120,19 +124,23 @@ type damageError struct {
 
 func newSegmentDamage(err error, set int, key backup.Segment) error {
 	return &damageError{err, func(objects *inventory) {
-		objects.archives[set] = slices.DeleteFunc(objects.archives[set], func(other backup.Segment) bool { return other == key })
+		objects.archives[set] = slices.DeleteFunc(objects.archives[set],
+			func(other backup.Segment) bool { return other == key })
 	}}
 }
 
 func newBackupDamage(err error, shard int, damaged backup.Backup) error {
 	return &damageError{err, func(objects *inventory) {
-		objects.backups[shard] = slices.DeleteFunc(objects.backups[shard], func(other backup.Backup) bool { return other == damaged })
+		objects.backups[shard] = slices.DeleteFunc(objects.backups[shard],
+			func(other backup.Backup) bool { return other == damaged })
 	}}
 }
 
 // findUnusedRestore returns the manifest of a finished restore from which the cluster has not started, or nil.
 // It refuses the restore of another source.
-func findUnusedRestore(ctx context.Context, config *cluster.Config, options *Options) (*outboxpb.RestoreManifest, error) {
+func findUnusedRestore(
+	ctx context.Context, config *cluster.Config, options *Options,
+) (*outboxpb.RestoreManifest, error) {
 	records, err := readClusterRecords(ctx, config.BackupURL, config.ClusterID, options)
 	if err != nil || records.Manifest == nil || records.HasStarted {
 		return nil, err

@@ -34,8 +34,8 @@ const (
 	lostHistoryID = 7
 )
 
-// lostCluster writes the objects of a cluster in which each set has one partition, with one stream. In every generation,
-// each stream has one transaction of one event.
+// lostCluster writes the objects of a cluster in which each set has one partition, with one stream. In every
+// generation, each stream has one transaction of one event.
 type lostCluster struct {
 	t       *testing.T
 	config  *cluster.Config
@@ -48,7 +48,10 @@ type lostCluster struct {
 }
 
 func newLostCluster(t *testing.T, setCount int, bucketURL string) *lostCluster {
-	shape := cluster.Shape{OutboxSetCount: setCount, PartitionCount: setCount, FeatureShardCount: 1, GraphShardCount: 1, DocumentShardCount: 1}
+	shape := cluster.Shape{
+		OutboxSetCount: setCount, PartitionCount: setCount,
+		FeatureShardCount: 1, GraphShardCount: 1, DocumentShardCount: 1,
+	}
 	c := &lostCluster{t: t, config: nodetest.NewConfig(t, shape)}
 	c.config.BackupURL = bucketURL
 	var err error
@@ -66,7 +69,8 @@ func (c *lostCluster) newStreamRecord(set int, generation uint64) *outboxpb.Stre
 }
 
 func (c *lostCluster) newCut(generation uint64) *outboxpb.Cut {
-	cut := sequencer.NewGenesis(lostHistoryID, c.config.Outbox.PartitionCount+1, entry.NewLayout(c.config).Encoded, true)
+	cut := sequencer.NewGenesis(lostHistoryID, c.config.Outbox.PartitionCount+1, entry.NewLayout(c.config).Encoded,
+		true)
 	cut.Generation = generation
 	for partition := range c.config.Outbox.PartitionCount {
 		cut.Offsets[partition] = c.lineage.CountThrough(generation)
@@ -84,12 +88,14 @@ func (c *lostCluster) writeSegment(set int, after, through uint64) {
 	require.NoError(c.t, err)
 	segment := &outboxpb.ArchiveSegment{Set: uint32(set), AfterGeneration: after, Lineage: c.lineage.Truncate(through)}
 	segment.Partitions = []*outboxpb.PartitionStreams{{
-		Partition: uint32(set), Offset: c.lineage.CountThrough(after), Streams: []*outboxpb.StreamRecord{c.newStreamRecord(set, after)},
+		Partition: uint32(set), Offset: c.lineage.CountThrough(after),
+		Streams: []*outboxpb.StreamRecord{c.newStreamRecord(set, after)},
 	}}
 	for generation := c.lineage.FindNext(after); generation <= through; generation = c.lineage.FindNext(generation) {
 		archived := &outboxpb.ArchivedGeneration{Cut: c.newCut(generation), Lists: [][]byte{list}}
 		archived.StreamChanges = []*outboxpb.StreamChange{{
-			Partition: uint32(set), Offset: archived.Cut.Offsets[set], Name: formatStreamName(set), Record: c.newStreamRecord(set, generation),
+			Partition: uint32(set), Offset: archived.Cut.Offsets[set], Name: formatStreamName(set),
+			Record: c.newStreamRecord(set, generation),
 		}}
 		segment.Generations = append(segment.Generations, archived)
 	}
@@ -117,7 +123,8 @@ func (c *lostCluster) writeBackups(generation uint64) {
 		write := func(output io.Writer) error {
 			return checkpoint.Write(c.t.Context(), output, shard, emptySnapshot{generation}, nil)
 		}
-		require.NoError(c.t, c.history.GetBackups(shard).WriteBackup(c.t.Context(), generation, backup.Backup{}, write, func() {}))
+		require.NoError(c.t,
+			c.history.GetBackups(shard).WriteBackup(c.t.Context(), generation, backup.Backup{}, write, func() {}))
 	}
 }
 
@@ -228,7 +235,9 @@ func TestRestoreIgnoresTheGenerationsThatARollbackHasDiscarded(t *testing.T) {
 }
 
 // routeThroughProxy makes the restore reach the S3 bucket through intercept, which may call next.
-func (c *lostCluster) routeThroughProxy(intercept func(writer http.ResponseWriter, request *http.Request, next http.Handler)) {
+func (c *lostCluster) routeThroughProxy(
+	intercept func(writer http.ResponseWriter, request *http.Request, next http.Handler),
+) {
 	prefix, escapedEndpoint, _ := strings.Cut(c.config.BackupURL, "endpoint=")
 	endpoint, err := url.QueryUnescape(escapedEndpoint)
 	require.NoError(c.t, err)
@@ -283,7 +292,8 @@ func TestRestoreSurvivesOneFailureOfEveryKindOfRequest(t *testing.T) {
 }
 
 func TestRestoreEndsWithALastingFailure(t *testing.T) {
-	for code, retryTimeout := range map[string]time.Duration{"AccessDenied": time.Hour, "ExpiredToken": 2 * minRetryDelay} {
+	retryTimeouts := map[string]time.Duration{"AccessDenied": time.Hour, "ExpiredToken": 2 * minRetryDelay}
+	for code, retryTimeout := range retryTimeouts {
 		c := newLostS3Cluster(t)
 		c.routeThroughProxy(func(writer http.ResponseWriter, request *http.Request, next http.Handler) {
 			if strings.HasSuffix(request.URL.Path, ".checkpoint") {

@@ -14,7 +14,8 @@ const (
 	// The delay before a repetition doubles from minRetryDelay to maxRetryDelay.
 	minRetryDelay = 100 * time.Millisecond
 	maxRetryDelay = 10 * time.Second
-	// Attempt n is cancelled after n times idleTimeout without progress. Buffers can hide the progress of a slow upload.
+	// Attempt n is cancelled after n times idleTimeout without progress. Buffers can hide the progress of a slow
+	// upload.
 	idleTimeout = 30 * time.Second
 )
 
@@ -38,7 +39,9 @@ func (o *Options) retryOperation(ctx context.Context, operation func(context.Con
 }
 
 // retryRead is retryOperation for an operation with a result.
-func retryRead[Result any](ctx context.Context, options *Options, read func(context.Context) (Result, error)) (Result, error) {
+func retryRead[Result any](
+	ctx context.Context, options *Options, read func(context.Context) (Result, error),
+) (Result, error) {
 	var result Result
 	err := options.retryOperation(ctx, func(ctx context.Context) (err error) {
 		result, err = read(ctx)

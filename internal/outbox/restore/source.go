@@ -43,7 +43,8 @@ func openSource(ctx context.Context, config *cluster.Config, options *Options) (
 	case records.AnyKey == "":
 		return nil, fmt.Errorf("backup_url has nothing of a cluster %q", clusterID)
 	case records.IsRestoreIncomplete():
-		return nil, fmt.Errorf("cluster %q is itself an unfinished restore; restore from the cluster that it was copied from", clusterID)
+		return nil, fmt.Errorf("cluster %q is itself an unfinished restore; "+
+			"restore from the cluster that it was copied from", clusterID)
 	case len(records.ArchivedHistories) == 0:
 		return nil, fmt.Errorf("cluster %q has no archive, and its backups alone are not consistent with each other; "+
 			"load a new cluster from the source", clusterID)
@@ -56,7 +57,8 @@ func openSource(ctx context.Context, config *cluster.Config, options *Options) (
 	for _, store := range sequencer.Stores {
 		shardCount := layout.GetShardCount(store)
 		for shard := range shardCount {
-			lost.shards = append(lost.shards, &genpinv1.ShardIdentity{ClusterId: clusterID, Store: store, Shard: shard, ShardCount: shardCount})
+			lost.shards = append(lost.shards,
+				&genpinv1.ShardIdentity{ClusterId: clusterID, Store: store, Shard: shard, ShardCount: shardCount})
 		}
 	}
 	if lost.history, err = backup.OpenHistory(ctx, config.BackupURL, clusterID, lost.historyID); err != nil {
@@ -72,7 +74,9 @@ func openSource(ctx context.Context, config *cluster.Config, options *Options) (
 	return lost, nil
 }
 
-func readClusterRecords(ctx context.Context, bucketURL, clusterID string, options *Options) (*backup.ClusterRecords, error) {
+func readClusterRecords(
+	ctx context.Context, bucketURL, clusterID string, options *Options,
+) (*backup.ClusterRecords, error) {
 	return retryRead(ctx, options, func(ctx context.Context) (*backup.ClusterRecords, error) {
 		return backup.ReadClusterRecords(ctx, bucketURL, clusterID)
 	})
@@ -121,7 +125,9 @@ func (s *source) listObjects(ctx context.Context, config *cluster.Config) (err e
 }
 
 // readNewestSegment returns the newest intact one of segments, or nil.
-func (s *source) readNewestSegment(ctx context.Context, set int, segments backup.Segments) (*outboxpb.ArchiveSegment, error) {
+func (s *source) readNewestSegment(
+	ctx context.Context, set int, segments backup.Segments,
+) (*outboxpb.ArchiveSegment, error) {
 	for _, key := range slices.Backward(segments) {
 		segment, err := s.readSegment(ctx, segmentID{set, key})
 		if _, isDamage := errors.AsType[*damageError](err); !isDamage {
@@ -148,7 +154,8 @@ func (s *source) readBackfillNames(ctx context.Context) (outboxpb.EndedNames, er
 		return archive.ReadBackfillNames(ctx, s.history.GetArchive(0))
 	})
 	if errors.Is(err, archive.ErrDamaged) {
-		s.options.Logger.Warn("the list of backfill names is damaged; the restored cluster refuses only those in the copied archive", "error", err)
+		s.options.Logger.Warn("the list of backfill names is damaged; "+
+			"the restored cluster refuses only those in the copied archive", "error", err)
 		return nil, nil
 	}
 	if err != nil {
@@ -157,7 +164,8 @@ func (s *source) readBackfillNames(ctx context.Context) (outboxpb.EndedNames, er
 	return names, nil
 }
 
-// checkUnchanged returns an error if s has archived generations that the restore of manifest into targetID has not seen.
+// checkUnchanged returns an error if s has archived generations that the restore of manifest into targetID has not
+// seen.
 func (s *source) checkUnchanged(targetID string, manifest *outboxpb.RestoreManifest) error {
 	for set, end := range s.archiveEnds {
 		// The manifest of an earlier release has no ends.
@@ -166,8 +174,10 @@ func (s *source) checkUnchanged(targetID string, manifest *outboxpb.RestoreManif
 			seenEnd = manifest.SourceArchiveEnds[set]
 		}
 		if end > seenEnd {
-			return fmt.Errorf("cluster %q is an earlier restore of generation %d, but the archive of cluster %q now reaches generation %d; "+
-				"put a new cluster_id in the cluster file, and repeat the command", targetID, manifest.SourceCut.Generation, s.options.SourceID, end)
+			return fmt.Errorf("cluster %q is an earlier restore of generation %d, "+
+				"but the archive of cluster %q now reaches generation %d; "+
+				"put a new cluster_id in the cluster file, and repeat the command", targetID,
+				manifest.SourceCut.Generation, s.options.SourceID, end)
 		}
 	}
 	return nil
