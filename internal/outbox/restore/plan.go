@@ -27,6 +27,17 @@ func (i *inventory) clone() *inventory {
 	return cloned
 }
 
+// findOldestCommonGeneration returns the newest of the shards' oldest backups. An earlier generation can be restored
+// only while the archive has never been trimmed.
+func (i *inventory) findOldestCommonGeneration() (generation uint64) {
+	for _, backups := range i.backups {
+		if len(backups) > 0 {
+			generation = max(generation, backups[len(backups)-1].Generation)
+		}
+	}
+	return generation
+}
+
 // plan is the objects that restore one generation.
 type plan struct {
 	generation uint64

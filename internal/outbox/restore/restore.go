@@ -105,6 +105,11 @@ func restoreObjects(ctx context.Context, config *cluster.Config, lost *source, o
 	}
 	selected, err := aligned.createPlan()
 	if err != nil {
+		limit := lost.options.MaxGeneration
+		if oldest := objects.findOldestCommonGeneration(); limit != 0 && limit < oldest {
+			err = fmt.Errorf("--max-generation %d is below generation %d, the oldest that the backups reach",
+				limit, oldest)
+		}
 		return nil, err
 	}
 	lost.options.Logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup",

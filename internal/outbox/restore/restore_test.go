@@ -214,6 +214,16 @@ func TestRestoreStopsAtMaxGeneration(t *testing.T) {
 	}
 }
 
+func TestMaxGenerationBeforeTheBackupsIsRefused(t *testing.T) {
+	c := newLostCluster(t, 1, "file://"+t.TempDir())
+	c.writeSegment(0, 2, 8)
+	c.writeBackups(5)
+	earlier := c.requireRestore(Options{})
+	_, err := c.runRestore(Options{MaxGeneration: 4})
+	require.ErrorContains(t, err, "--max-generation 4 is below generation 5")
+	require.Equal(t, earlier.Genesis.HistoryId, c.requireRestore(Options{}).Genesis.HistoryId)
+}
+
 func TestRestoreIgnoresTheGenerationsThatARollbackHasDiscarded(t *testing.T) {
 	c := newLostCluster(t, 1, "file://"+t.TempDir())
 	c.writeSegment(0, 0, 3)
