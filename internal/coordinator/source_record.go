@@ -76,7 +76,7 @@ func (p *publisher) planSources(next record) record {
 	if isAwaitingMarker {
 		next.published = committed.published
 	}
-	// The verdict on a published generation is final once it has a successor, so a stalled publication is no source lag.
+	// The verdict on a published generation is final once it has a successor, so a stall is no source lag.
 	isFinal := next.published == committed.published && (isAwaitingMarker || next.published < tracker.getHead())
 	next.sources.hasSources = isFinal && committed.sources.hasSources
 	var lagging []*genpinv1.SourceState
@@ -107,7 +107,10 @@ func (p *publisher) planSources(next record) record {
 // in the cluster. Delaying publication until the stream's next marker fails no read.
 func (p *publisher) isAwaitingMarker(generation uint64, committedLagging *sourcelag.List) bool {
 	tracker := &p.outbox.sources
-	return tracker.isRecovering(p.outbox.now) && slices.ContainsFunc(tracker.sources, func(source *followedSource) bool {
+	if !tracker.isRecovering(p.outbox.now) {
+		return false
+	}
+	return slices.ContainsFunc(tracker.sources, func(source *followedSource) bool {
 		wasHealthy := !source.isUnreported() && !committedLagging.Contains(source.progress.Stream)
 		return wasHealthy && source.isLaggingAt(generation, p.outbox.now)
 	})

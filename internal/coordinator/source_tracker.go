@@ -20,7 +20,8 @@ const (
 var noSources = &genpinv1.SourceList{}
 
 // sourceTracker holds the streams that follow a source, as of the latest head that a member has read. A declaration
-// therefore applies to all generations as soon as it is known, and a deletion once it is published. The zero value is ready for use.
+// therefore applies to all generations as soon as it is known, and a deletion once it is published.
+// The zero value is ready for use.
 type sourceTracker struct {
 	reads timeline
 	// resumeTime is when the latest interruption ended in which markers could not be reported or dated: a gap between

@@ -29,7 +29,11 @@ type sourceHarness struct {
 // newSourceHarness returns a cluster in which "crm" has reported for some seconds.
 func newSourceHarness() *sourceHarness {
 	h := &sourceHarness{harness: newHarness(), head: 1}
-	h.crm = &genpinv1.SourceProgress{Stream: "crm", Marker: sourcelag.UnreportedMarker, WriteSet: &genpinv1.WriteSet{Nodes: true}}
+	h.crm = &genpinv1.SourceProgress{
+		Stream:   "crm",
+		Marker:   sourcelag.UnreportedMarker,
+		WriteSet: &genpinv1.WriteSet{Nodes: true},
+	}
 	h.replicas = []*replica{h.connect("a", 0), h.connect("b", 1)}
 	h.runFor(3 * time.Second)
 	return h
@@ -37,7 +41,13 @@ func newSourceHarness() *sourceHarness {
 
 // restartLeader elects a leader that knows only the replicated state.
 func (h *sourceHarness) restartLeader() {
-	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, &outboxView{}, h.stateMachine.getState(), h.epoch, h.now)
+	h.publisher = newPublisher(
+		map[genpinv1.Store]int{graphStore: 2},
+		&outboxView{},
+		h.stateMachine.getState(),
+		h.epoch,
+		h.now,
+	)
 	h.replicas = []*replica{h.connect("a", 0), h.connect("b", 1)}
 }
 
@@ -221,7 +231,11 @@ func TestUndeclaredWriteSetKeepsPublicationAtTheKnownHead(t *testing.T) {
 func TestHighestBoundNeverFailsARead(t *testing.T) {
 	h := newSourceHarness()
 	h.isSourceStopped = true
-	h.crm = &genpinv1.SourceProgress{Stream: "crm", Marker: sourcelag.UnreportedMarker, MaxSourceLag: durationpb.New(limits.MaxSourceLag)}
+	h.crm = &genpinv1.SourceProgress{
+		Stream:       "crm",
+		Marker:       sourcelag.UnreportedMarker,
+		MaxSourceLag: durationpb.New(limits.MaxSourceLag),
+	}
 	require.False(t, h.runFor(time.Minute))
 }
 
@@ -283,7 +297,11 @@ func TestSourceIsFreshAsOfTheLastReadBeforeItsMarker(t *testing.T) {
 	readHead(50, 30*time.Second, newOrders(11))
 	requireFreshTime(50, 2*time.Second)
 	require.Equal(t, 28*time.Second, view.sources.getTable(&view.freshness).Sources[0].Lag.AsDuration())
-	require.Equal(t, `stream "orders" lags behind its source and reports "copying"`, view.sources.findBlocker().GetCause())
+	require.Equal(
+		t,
+		`stream "orders" lags behind its source and reports "copying"`,
+		view.sources.findBlocker().GetCause(),
+	)
 
 	readHead(51, 31*time.Second)
 	requireFreshTime(51, 31*time.Second)

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/format"
@@ -132,7 +133,8 @@ func (c *epochClaimer) describeFailures() string {
 	defer c.mutex.Unlock()
 	var descriptions []string
 	for _, member := range slices.Sorted(maps.Keys(c.failures)) {
-		descriptions = append(descriptions, fmt.Sprintf("%s cannot claim an epoch: %v", member, c.failures[member]))
+		cause := apierror.FromError(c.failures[member]).Message
+		descriptions = append(descriptions, fmt.Sprintf("%s cannot claim an epoch: %s", member, cause))
 	}
 	return strings.Join(descriptions, "; ")
 }

@@ -32,7 +32,10 @@ func NewList(sources []*genpinv1.SourceState) *List {
 			Stream: source.Stream, Status: source.Status, MaxSourceLag: source.MaxSourceLag, WriteSet: source.WriteSet,
 		})
 	}
-	slices.SortStableFunc(message.Sources, func(a, b *genpinv1.SourceState) int { return cmp.Compare(a.Stream, b.Stream) })
+	slices.SortStableFunc(
+		message.Sources,
+		func(a, b *genpinv1.SourceState) int { return cmp.Compare(a.Stream, b.Stream) },
+	)
 	message.Sources = slices.CompactFunc(message.Sources, func(a, b *genpinv1.SourceState) bool {
 		return a.Stream == b.Stream && proto.Equal(a, b)
 	})
@@ -77,7 +80,10 @@ func (l *List) GetSources() []*genpinv1.SourceState {
 
 // Contains reports whether stream is an element.
 func (l *List) Contains(stream string) bool {
-	return slices.ContainsFunc(l.GetSources(), func(source *genpinv1.SourceState) bool { return source.Stream == stream })
+	return slices.ContainsFunc(
+		l.GetSources(),
+		func(source *genpinv1.SourceState) bool { return source.Stream == stream },
+	)
 }
 
 // CheckRead returns SOURCE_LAGGING if readSet uses the data of an element, and otherwise nil.

@@ -18,7 +18,9 @@ func newEdgeEvent(edgeType string) *genpinv1.Event {
 }
 
 func newMarkEvent(store genpinv1.Store, item *genpinv1.Item) *genpinv1.Event {
-	return &genpinv1.Event{Change: &genpinv1.Event_MarkInvalid{MarkInvalid: &genpinv1.MarkInvalid{Store: store, Item: item}}}
+	return &genpinv1.Event{
+		Change: &genpinv1.Event_MarkInvalid{MarkInvalid: &genpinv1.MarkInvalid{Store: store, Item: item}},
+	}
 }
 
 func TestEventsExtendAWriteSet(t *testing.T) {
@@ -96,9 +98,17 @@ func TestListNamesTheStreamThatAReadUses(t *testing.T) {
 	require.Len(t, list.GetSources(), 2)
 	require.Nil(t, list.CheckRead(&ReadSet{Features: &genpinv1.FeatureQuery{}}, 7))
 	failure := list.CheckRead(&ReadSet{Walk: &genpinv1.WalkQuery{}}, 7)
-	require.EqualError(t, failure, `SOURCE_LAGGING: the read's walk query uses data of stream "crm", which at generation 7 `+
-		`is not known to be within 5s of its source; its last status is "copying"`)
-	require.Equal(t, map[string]string{apierror.KeyStream: "crm", apierror.KeySourceStatus: "copying"}, failure.Metadata)
+	require.EqualError(
+		t,
+		failure,
+		`SOURCE_LAGGING: the read's walk query uses data of stream "crm", which at generation 7 `+
+			`is not known to be within 5s of its source; its last status is "copying"`,
+	)
+	require.Equal(
+		t,
+		map[string]string{apierror.KeyStream: "crm", apierror.KeySourceStatus: "copying"},
+		failure.Metadata,
+	)
 }
 
 func TestListAboveItsSizeLimitFailsEveryRead(t *testing.T) {

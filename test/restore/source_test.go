@@ -24,7 +24,10 @@ func TestRestoredStreamFailsTheReadsOfItsDataUntilItReports(t *testing.T) {
 		return receipt.Generation
 	}
 	readWalk := func() error {
-		_, err := c.client.GetContext(c.ctx, &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "contract"}})
+		_, err := c.client.GetContext(
+			c.ctx,
+			&genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "contract"}},
+		)
 		return err
 	}
 	producer, err := c.client.OpenProducer(c.ctx, "crm", client.FollowSource(), client.MaxSourceLag(time.Hour))

@@ -35,7 +35,12 @@ func (w *sourceWorkload) readNode(ctx context.Context) error {
 func startSourceWorkload(c *simulation.Cluster) (w *sourceWorkload, stop func()) {
 	w = &sourceWorkload{Cluster: c}
 	ctx, cancel := context.WithCancel(c.T.Context())
-	producer, err := c.Client.OpenProducer(ctx, "crm", client.FollowSource(), client.DeclareWriteSet(&genpinv1.WriteSet{Nodes: true}))
+	producer, err := c.Client.OpenProducer(
+		ctx,
+		"crm",
+		client.FollowSource(),
+		client.DeclareWriteSet(&genpinv1.WriteSet{Nodes: true}),
+	)
 	require.NoError(c.T, err)
 	var tasks sync.WaitGroup
 	repeat := func(interval time.Duration, step func(context.Context)) {
@@ -53,7 +58,10 @@ func startSourceWorkload(c *simulation.Cluster) (w *sourceWorkload, stop func())
 		}
 	})
 	repeat(100*time.Millisecond, func(ctx context.Context) {
-		_, _ = c.Client.Append(ctx, &genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: "other"}}})
+		_, _ = c.Client.Append(
+			ctx,
+			&genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: "other"}}},
+		)
 	})
 	c.WaitUntil(simulation.RecoveryTimeout, w.readNode)
 	repeat(20*time.Millisecond, func(ctx context.Context) {

@@ -19,7 +19,9 @@ import (
 )
 
 func newGroupEvent(group string) *genpinv1.Event {
-	return &genpinv1.Event{Change: &genpinv1.Event_PutFeatures{PutFeatures: &genpinv1.PutFeatures{EntityId: "ann", Group: group}}}
+	return &genpinv1.Event{
+		Change: &genpinv1.Event_PutFeatures{PutFeatures: &genpinv1.PutFeatures{EntityId: "ann", Group: group}},
+	}
 }
 
 func newGroupRead(groups ...string) *genpinv1.GetContextRequest {
@@ -108,7 +110,9 @@ func TestStoppedSourceFailsOnlyTheReadsOfItsData(t *testing.T) {
 	c.requireNoAnswer(withLease(newGroupRead("contract"), usage))
 	c.requireNoAnswer(withLease(newGroupRead("contract"), c.waitForAnswer(withLease(newGroupRead("usage"), usage))))
 
-	nextPage := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "a", EdgeTypes: []string{"has"}, PageSize: 1}}
+	nextPage := &genpinv1.GetContextRequest{
+		Walk: &genpinv1.WalkQuery{StartNodeId: "a", EdgeTypes: []string{"has"}, PageSize: 1},
+	}
 	nextPage.Walk.PageToken = c.waitForAnswer(nextPage).Walk.NextPageToken
 	require.Equal(t, "c", c.waitForAnswer(nextPage).Walk.Steps[0].Target.Id)
 	nextPage.Features = newGroupRead("contract").Features
@@ -120,7 +124,9 @@ func TestStoppedSourceFailsOnlyTheReadsOfItsData(t *testing.T) {
 	minStaleness := time.Since(stopTime)
 	tolerant := c.waitForAnswer(withMaxStaleness(newGroupRead("contract"), time.Hour))
 	require.GreaterOrEqual(t, tolerant.Staleness.AsDuration(), minStaleness)
-	c.waitForAnswer(withLease(newGroupRead("contract"), c.waitForAnswer(withMaxStaleness(newGroupRead("usage"), time.Hour))))
+	c.waitForAnswer(
+		withLease(newGroupRead("contract"), c.waitForAnswer(withMaxStaleness(newGroupRead("usage"), time.Hour))),
+	)
 
 	response, err := http.Post("http://"+c.Config.Gateways[0].HTTPAddress+"/v1/context", "application/json",
 		strings.NewReader(`{"features": {"entity_id": "ann"}}`))

@@ -31,7 +31,10 @@ func TestStreamOfTheReleaseCountsForAllDataUntilItDeclaresAWriteSet(t *testing.T
 	require.NoError(t, err)
 	defer genpin.Close()
 	readWalk := func() error {
-		_, err := genpin.GetContext(t.Context(), &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "any"}})
+		_, err := genpin.GetContext(
+			t.Context(),
+			&genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "any"}},
+		)
 		return err
 	}
 
@@ -66,7 +69,8 @@ func TestStreamOfTheReleaseCountsForAllDataUntilItDeclaresAWriteSet(t *testing.T
 	for _, stream := range []string{"articles", "crm"} {
 		waitUntil(t, "the walk fails because of "+stream, func() bool {
 			err := readWalk()
-			return apierror.GetReason(err) == apierror.SourceLagging && apierror.FromError(err).Metadata["stream"] == stream
+			return apierror.GetReason(err) == apierror.SourceLagging &&
+				apierror.FromError(err).Metadata["stream"] == stream
 		})
 		producer, err := genpin.OpenProducer(t.Context(), stream, client.FollowSource(),
 			client.DeclareWriteSet(&genpinv1.WriteSet{Documents: true}))

@@ -721,11 +721,9 @@ type Publication struct {
 	IsAwaitingReports bool `protobuf:"varint,7,opt,name=is_awaiting_reports,json=isAwaitingReports,proto3" json:"is_awaiting_reports,omitempty"`
 	// Of the streams that follow a source, the one that lags most.
 	OldestSource string `protobuf:"bytes,8,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
-	// No progress of some source has been published, so no staleness that was announced earlier holds any more.
+	// Only before format version 4: no progress of some source has been published, so
+	// no staleness that was announced earlier holds any more.
 	IsSourceUnreported bool `protobuf:"varint,9,opt,name=is_source_unreported,json=isSourceUnreported,proto3" json:"is_source_unreported,omitempty"`
-	// The generations up to this one precede the first marker of some source, so their staleness stays unknown.
-	// At most published_generation. Earlier releases know only is_source_unreported.
-	UnreportedGeneration uint64 `protobuf:"varint,10,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
 	// The streams whose lag at published_generation exceeds their max_source_lag: an encoded SourceList, without lags.
 	LaggingSources []byte `protobuf:"bytes,20,opt,name=lagging_sources,json=laggingSources,proto3" json:"lagging_sources,omitempty"`
 	// The format version of the newest head that the leader has read; 0 means 3, or that it has read none.
@@ -827,13 +825,6 @@ func (x *Publication) GetIsSourceUnreported() bool {
 		return x.IsSourceUnreported
 	}
 	return false
-}
-
-func (x *Publication) GetUnreportedGeneration() uint64 {
-	if x != nil {
-		return x.UnreportedGeneration
-	}
-	return 0
 }
 
 func (x *Publication) GetLaggingSources() []byte {
@@ -1299,7 +1290,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x0fevent_staleness\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x0eeventStaleness\x12/\n" +
 	"\asources\x18\x15 \x01(\v2\x15.genpin.v1.SourceListR\asources\x12'\n" +
 	"\x0frepeats_sources\x18\x16 \x01(\bR\x0erepeatsSources\x12'\n" +
-	"\x0frepeats_lineage\x18\x1e \x01(\bR\x0erepeatsLineage\"\xba\x04\n" +
+	"\x0frepeats_lineage\x18\x1e \x01(\bR\x0erepeatsLineage\"\x8b\x04\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1310,12 +1301,11 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\tis_closed\x18\x06 \x01(\bR\bisClosed\x12.\n" +
 	"\x13is_awaiting_reports\x18\a \x01(\bR\x11isAwaitingReports\x12#\n" +
 	"\roldest_source\x18\b \x01(\tR\foldestSource\x120\n" +
-	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\x123\n" +
-	"\x15unreported_generation\x18\n" +
-	" \x01(\x04R\x14unreportedGeneration\x12'\n" +
+	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\x12'\n" +
 	"\x0flagging_sources\x18\x14 \x01(\fR\x0elaggingSources\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\v\x10\f\"\x1a\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\n" +
+	"\x10\vJ\x04\b\v\x10\f\"\x1a\n" +
 	"\x18WatchPublicationsRequest\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +

@@ -603,11 +603,6 @@ func (m *Publication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.UnreportedGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreportedGeneration))
-		i--
-		dAtA[i] = 0x50
-	}
 	if m.IsSourceUnreported {
 		i--
 		if m.IsSourceUnreported {
@@ -1316,9 +1311,6 @@ func (m *Publication) SizeVT() (n int) {
 	}
 	if m.IsSourceUnreported {
 		n += 2
-	}
-	if m.UnreportedGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreportedGeneration))
 	}
 	l = len(m.LaggingSources)
 	if l > 0 {
@@ -3085,25 +3077,6 @@ func (m *Publication) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSourceUnreported = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedGeneration", wireType)
-			}
-			m.UnreportedGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnreportedGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingSources", wireType)
@@ -5733,25 +5706,6 @@ func (m *Publication) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSourceUnreported = bool(v != 0)
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedGeneration", wireType)
-			}
-			m.UnreportedGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnreportedGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingSources", wireType)

@@ -832,9 +832,6 @@ type SourceProgress struct {
 	// 1 until the stream reports a marker. That proves nothing about the source.
 	Marker uint64 `protobuf:"varint,2,opt,name=marker,proto3" json:"marker,omitempty"`
 	Status string `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
-	// The latest generation that lacks the first marker of this source, or of another one among which it is the oldest.
-	// The sequencer sets it in the cut that takes that marker, and later cuts keep it.
-	UnreportedGeneration uint64 `protobuf:"varint,4,opt,name=unreported_generation,json=unreportedGeneration,proto3" json:"unreported_generation,omitempty"`
 	// As in OpenStreamRequest. Absent means the default.
 	MaxSourceLag *durationpb.Duration `protobuf:"bytes,5,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
 	WriteSet     *WriteSet            `protobuf:"bytes,6,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
@@ -893,13 +890,6 @@ func (x *SourceProgress) GetStatus() string {
 		return x.Status
 	}
 	return ""
-}
-
-func (x *SourceProgress) GetUnreportedGeneration() uint64 {
-	if x != nil {
-		return x.UnreportedGeneration
-	}
-	return 0
 }
 
 func (x *SourceProgress) GetMaxSourceLag() *durationpb.Duration {
@@ -1557,15 +1547,14 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xb3\x02\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x84\x02\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
-	"\x06status\x18\x03 \x01(\tR\x06status\x123\n" +
-	"\x15unreported_generation\x18\x04 \x01(\x04R\x14unreportedGeneration\x12?\n" +
+	"\x06status\x18\x03 \x01(\tR\x06status\x12?\n" +
 	"\x0emax_source_lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x06 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
-	"\x15is_write_set_declared\x18\a \x01(\bR\x12isWriteSetDeclared\"\x93\x01\n" +
+	"\x15is_write_set_declared\x18\a \x01(\bR\x12isWriteSetDeclaredJ\x04\b\x04\x10\x05\"\x93\x01\n" +
 	"\n" +
 	"CommitSpan\x121\n" +
 	"\x14announced_generation\x18\x01 \x01(\x04R\x13announcedGeneration\x12)\n" +

@@ -802,11 +802,6 @@ func (m *SourceProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2a
 	}
-	if m.UnreportedGeneration != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreportedGeneration))
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.Status) > 0 {
 		i -= len(m.Status)
 		copy(dAtA[i:], m.Status)
@@ -1643,9 +1638,6 @@ func (m *SourceProgress) SizeVT() (n int) {
 	l = len(m.Status)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.UnreportedGeneration != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreportedGeneration))
 	}
 	if m.MaxSourceLag != nil {
 		l = (*durationpb.Duration)(m.MaxSourceLag).SizeVT()
@@ -3858,25 +3850,6 @@ func (m *SourceProgress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Status = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedGeneration", wireType)
-			}
-			m.UnreportedGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnreportedGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxSourceLag", wireType)
@@ -7280,25 +7253,6 @@ func (m *SourceProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Status = stringValue
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedGeneration", wireType)
-			}
-			m.UnreportedGeneration = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnreportedGeneration |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MaxSourceLag", wireType)

@@ -214,7 +214,7 @@ func (t *Tracker) ExplainTimeout(pin *Pin, isAwaitingConfirmation bool) *apierro
 	switch {
 	case isAwaitingConfirmation && t.resumeBlocker != nil:
 		return attachBlocker(apierror.New(apierror.CoordinatorUnavailable,
-			"the coordinators have started, and confirm no generation before every shard has the head of the outbox"), t.resumeBlocker)
+			"the coordinators have started, and confirm no generation before they know the last publication from outbox set 0"), t.resumeBlocker)
 	case isAwaitingConfirmation:
 		return apierror.New(apierror.CoordinatorUnavailable, "no majority of the coordinators confirmed the published generation before the deadline")
 	case t.published == 0 && t.isClosed:

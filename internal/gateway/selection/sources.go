@@ -96,7 +96,8 @@ func (t *sourceTable) observeConfirmation(confirmation Confirmation, generation,
 	var sources []*followedSource
 	for _, state := range t.message.Sources {
 		source := &followedSource{}
-		if index, exists := slices.BinarySearchFunc(t.sources, state.Stream, compareStream); exists && t.sources[index].endGeneration == 0 {
+		index, exists := slices.BinarySearchFunc(t.sources, state.Stream, compareStream)
+		if exists && t.sources[index].endGeneration == 0 {
 			*source = *t.sources[index]
 		}
 		source.state = state
@@ -106,9 +107,10 @@ func (t *sourceTable) observeConfirmation(confirmation Confirmation, generation,
 		}
 		sources = append(sources, source)
 	}
+	current := sources
 	t.deletionCount = 0
 	for _, source := range t.sources {
-		if _, exists := slices.BinarySearchFunc(sources[:len(t.message.Sources)], source.state.Stream, compareStream); !exists {
+		if _, exists := slices.BinarySearchFunc(current, source.state.Stream, compareStream); !exists {
 			source.endGeneration = cmp.Or(source.endGeneration, generation)
 			sources = append(sources, source)
 			t.deletionCount++
@@ -121,7 +123,10 @@ func (t *sourceTable) observeConfirmation(confirmation Confirmation, generation,
 // dropDeletedSources forgets the streams that no retained generation has.
 func (t *sourceTable) dropDeletedSources(floor uint64) {
 	count := len(t.sources)
-	t.sources = slices.DeleteFunc(t.sources, func(s *followedSource) bool { return s.endGeneration != 0 && s.endGeneration <= floor })
+	t.sources = slices.DeleteFunc(
+		t.sources,
+		func(s *followedSource) bool { return s.endGeneration != 0 && s.endGeneration <= floor },
+	)
 	t.deletionCount -= count - len(t.sources)
 }
 
@@ -130,7 +135,10 @@ func compareStream(source *followedSource, stream string) int {
 }
 
 // findOldest returns the stream of readSet that is least fresh at generation, or nil and the highest duration.
-func (t *sourceTable) findOldest(readSet *sourcelag.ReadSet, generation uint64) (oldest *followedSource, freshAt time.Duration) {
+func (t *sourceTable) findOldest(
+	readSet *sourcelag.ReadSet,
+	generation uint64,
+) (oldest *followedSource, freshAt time.Duration) {
 	freshAt = math.MaxInt64
 	for _, source := range t.sources {
 		if candidate := source.findFreshAt(generation); candidate < freshAt && readSet.Overlaps(source.state.WriteSet) {
@@ -156,7 +164,10 @@ func (t *sourceTable) listExceeding(generation uint64, bound, now time.Duration)
 		var states []*genpinv1.SourceState
 		for _, state := range t.scratch {
 			states = append(states, &genpinv1.SourceState{
-				Stream: state.Stream, Status: state.Status, WriteSet: state.WriteSet, MaxSourceLag: durationpb.New(bound),
+				Stream:       state.Stream,
+				Status:       state.Status,
+				WriteSet:     state.WriteSet,
+				MaxSourceLag: durationpb.New(bound),
 			})
 		}
 		t.leaseList = sourcelag.NewList(states)
@@ -236,7 +247,10 @@ func (t *Tracker) findOldestStream(readSet *sourcelag.ReadSet, generation uint64
 }
 
 // filterBlocker returns blocker, except that the result names a stream only if readSet uses its data.
-func (t *Tracker) filterBlocker(blocker *genpinv1.PublicationBlocker, readSet *sourcelag.ReadSet) *genpinv1.PublicationBlocker {
+func (t *Tracker) filterBlocker(
+	blocker *genpinv1.PublicationBlocker,
+	readSet *sourcelag.ReadSet,
+) *genpinv1.PublicationBlocker {
 	if blocker.GetStream() == "" || t.sources.message == nil {
 		return blocker
 	}

@@ -33,9 +33,18 @@ func newLaggingPublication(published uint64) *genpinv1.Publication {
 	return publication
 }
 
-func confirmSources(tracker *Tracker, publication *genpinv1.Publication, now time.Duration, sources ...*genpinv1.SourceState) {
+func confirmSources(
+	tracker *Tracker,
+	publication *genpinv1.Publication,
+	now time.Duration,
+	sources ...*genpinv1.SourceState,
+) {
 	tracker.ObserveConfirmation(Confirmation{
-		Publication: publication, NewestAt: now, FreshAt: now, ReceivedAt: now, Sources: &genpinv1.SourceList{Sources: sources},
+		Publication: publication,
+		NewestAt:    now,
+		FreshAt:     now,
+		ReceivedAt:  now,
+		Sources:     &genpinv1.SourceList{Sources: sources},
 	})
 }
 
@@ -69,7 +78,14 @@ func TestStalenessAndBlockerLeaveOutAnUnusedStream(t *testing.T) {
 	grant := tracker.GetGrant(newConfirmedPin(usageRead, 30, now), 30, now+second)
 	require.Equal(t, second, grant.Staleness)
 	require.Nil(t, grant.Blocker)
-	requireSelection(t, tracker, &Pin{ReadSet: usageRead, IsBounded: true, MaxStaleness: 2 * second, ArrivedAt: now}, now, Proceed, 30)
+	requireSelection(
+		t,
+		tracker,
+		&Pin{ReadSet: usageRead, IsBounded: true, MaxStaleness: 2 * second, ArrivedAt: now},
+		now,
+		Proceed,
+		30,
+	)
 
 	tolerant := &Pin{ReadSet: contractRead, IsBounded: true, MaxStaleness: time.Minute, ArrivedAt: now}
 	requireRelease(t, tracker, tolerant, 30, now+second, Proceed)
@@ -89,12 +105,20 @@ func TestLeasePermitsWhatTheReadThatGotItCouldHaveUsed(t *testing.T) {
 	issuer := newTestTracker()
 	confirmSources(issuer, newLaggingPublication(20), now, newCRM(8*second))
 	for bound, isPermitted := range map[time.Duration]bool{0: false, 7 * second: false, 9 * second: true} {
-		grant := issuer.GetGrant(&Pin{ReadSet: usageRead, IsBounded: bound != 0, MaxStaleness: bound, ArrivedAt: now}, 20, now)
+		grant := issuer.GetGrant(
+			&Pin{ReadSet: usageRead, IsBounded: bound != 0, MaxStaleness: bound, ArrivedAt: now},
+			20,
+			now,
+		)
 		// This gateway has never heard of the stream.
 		other := newTestTracker()
 		usage := &Pin{Lease: 20, ReadSet: usageRead, LaggingSources: grant.LaggingSources}
 		requireSelection(t, other, usage, now, Proceed, 20)
-		contract := &Pin{Lease: 20, ReadSet: contractRead, LaggingSources: other.GetGrant(usage, 20, now).LaggingSources}
+		contract := &Pin{
+			Lease:          20,
+			ReadSet:        contractRead,
+			LaggingSources: other.GetGrant(usage, 20, now).LaggingSources,
+		}
 		if isPermitted {
 			requireSelection(t, other, contract, now, Proceed, 20)
 		} else {
@@ -112,7 +136,10 @@ func TestGenerationsBeforeAFirstMarkerHaveNoStaleness(t *testing.T) {
 	confirmSources(tracker, newPublication(30), 112*second, newCRM(22*second))
 	_, isKnown := tracker.GetStaleness(20, 112*second)
 	require.False(t, isKnown)
-	require.True(t, tracker.GetGrant(&Pin{Lease: 20, ReadSet: usageRead, ArrivedAt: 112 * second}, 20, 112*second).IsStalenessKnown)
+	require.True(
+		t,
+		tracker.GetGrant(&Pin{Lease: 20, ReadSet: usageRead, ArrivedAt: 112 * second}, 20, 112*second).IsStalenessKnown,
+	)
 	staleness, isKnown := tracker.GetStaleness(30, 112*second)
 	require.True(t, isKnown)
 	require.Equal(t, 22*second, staleness)
@@ -121,8 +148,14 @@ func TestGenerationsBeforeAFirstMarkerHaveNoStaleness(t *testing.T) {
 func TestLeaderWithoutATableDoesNotHideAKnownStream(t *testing.T) {
 	tracker := newTestTracker()
 	confirmSources(tracker, newPublication(30), 111*second, newCRM(8*second))
-	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(31), NewestAt: 112 * second, FreshAt: 104 * second})
-	require.Equal(t, 8*second, tracker.GetGrant(newConfirmedPin(contractRead, 31, 112*second), 31, 112*second).Staleness)
+	tracker.ObserveConfirmation(
+		Confirmation{Publication: newPublication(31), NewestAt: 112 * second, FreshAt: 104 * second},
+	)
+	require.Equal(
+		t,
+		8*second,
+		tracker.GetGrant(newConfirmedPin(contractRead, 31, 112*second), 31, 112*second).Staleness,
+	)
 }
 
 func TestDeletedStreamCountsForTheGenerationsThatHadIt(t *testing.T) {

@@ -14,10 +14,19 @@ import (
 )
 
 // declareSource applies the declarations of request, which has follows_source, to record.
-func (l *Leader) declareSource(record *outboxpb.StreamRecord, request *genpinv1.OpenStreamRequest, formatVersion uint32) error {
+func (l *Leader) declareSource(
+	record *outboxpb.StreamRecord,
+	request *genpinv1.OpenStreamRequest,
+	formatVersion uint32,
+) error {
 	if record.SourceMarker == 0 {
 		if count := l.countSources() + 1; count > limits.MaxSourcesPerPartition {
-			return apierror.NewLimitExceeded("stream", count, limits.MaxSourcesPerPartition, "followed streams in its partition")
+			return apierror.NewLimitExceeded(
+				"stream",
+				count,
+				limits.MaxSourcesPerPartition,
+				"followed streams in its partition",
+			)
 		}
 		record.SourceMarker = sourcelag.UnreportedMarker
 		// Nothing has recorded the earlier writes of a stream, and a leader of format 3 would record no later one.

@@ -20,7 +20,9 @@ import (
 func (l *testLog) deleteGroup(t *testing.T, stream, group string) {
 	t.Helper()
 	current := l.leader.GetRecord(stream)
-	event := &genpinv1.Event{Change: &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{Group: group}}}
+	event := &genpinv1.Event{
+		Change: &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{Group: group}},
+	}
 	record, _, err := l.leader.PlanAppend(&genpinv1.AppendRequest{
 		Stream: stream, Epoch: current.Epoch, FirstSequence: current.NextSequence,
 		Transactions: []*genpinv1.Transaction{{Events: []*genpinv1.Event{event}}},
@@ -39,14 +41,20 @@ func (l *testLog) listWriteSets() (descriptions []string) {
 
 func TestWriteSetGrowsWithWritesAndIsReplacedByADeclaration(t *testing.T) {
 	log := newTestLog()
-	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, MaxSourceLag: durationpb.New(time.Minute)})
+	log.commitOpen(
+		t,
+		&genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, MaxSourceLag: durationpb.New(time.Minute)},
+	)
 	require.Equal(t, []string{"crm: nothing"}, log.listWriteSets())
 	log.deleteGroup(t, "crm", "plan")
 	log.openStream(t, "crm")
 	log.deleteGroup(t, "crm", "contract")
 	require.Equal(t, []string{`crm: group "contract", group "plan"`}, log.listWriteSets())
 
-	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Documents: true}})
+	log.commitOpen(
+		t,
+		&genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Documents: true}},
+	)
 	log.deleteGroup(t, "crm", "plan")
 	require.Equal(t, []string{`crm: group "plan", documents`}, log.listWriteSets())
 	require.Equal(t, time.Minute, log.state.GetEnd().Sources[0].MaxSourceLag.AsDuration())
@@ -63,7 +71,10 @@ func TestStreamWithUnrecordedWritesCountsAsWritingAllData(t *testing.T) {
 	log.deleteGroup(t, "old", "contract")
 	require.Equal(t, []string{"late: all data", "old: all data"}, log.listWriteSets())
 
-	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "old", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Nodes: true}})
+	log.commitOpen(
+		t,
+		&genpinv1.OpenStreamRequest{Stream: "old", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Nodes: true}},
+	)
 	require.Equal(t, []string{"late: all data", "old: nodes"}, log.listWriteSets())
 }
 
@@ -86,7 +97,10 @@ func TestPositionBoundsTheSizeOfItsWriteSets(t *testing.T) {
 	}
 	var isUnknown []bool
 	for index := range 5 {
-		log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: fmt.Sprint(index), FollowsSource: true, WriteSet: writeSet})
+		log.commitOpen(
+			t,
+			&genpinv1.OpenStreamRequest{Stream: fmt.Sprint(index), FollowsSource: true, WriteSet: writeSet},
+		)
 	}
 	for _, source := range log.state.GetEnd().Sources {
 		isUnknown = append(isUnknown, source.WriteSet == nil)

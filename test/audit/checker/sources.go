@@ -35,10 +35,13 @@ func (c *checker) indexSourceCall(call *history.Call) {
 	case history.OpenStream:
 		request := decodeMessage(c, call.Request, &genpinv1.OpenStreamRequest{})
 		if request.FollowsSource && c.sources.streams[request.Stream] == nil {
-			c.sources.streams[request.Stream] = &followedStream{maxLag: cmp.Or(request.MaxSourceLag.AsDuration(), defaultMaxSourceLag)}
+			c.sources.streams[request.Stream] = &followedStream{
+				maxLag: cmp.Or(request.MaxSourceLag.AsDuration(), defaultMaxSourceLag),
+			}
 		}
 	case history.DeleteStream:
-		if stream := c.sources.streams[decodeMessage(c, call.Request, &genpinv1.DeleteStreamRequest{}).Stream]; stream != nil {
+		request := decodeMessage(c, call.Request, &genpinv1.DeleteStreamRequest{})
+		if stream := c.sources.streams[request.Stream]; stream != nil {
 			stream.deletionTime = cmp.Or(stream.deletionTime, call.Sent)
 		}
 	}
@@ -46,7 +49,11 @@ func (c *checker) indexSourceCall(call *history.Call) {
 
 // getCallerBound returns the max_staleness of request, or that of the read that got its lease, or 0.
 func (s *sourceIndex) getCallerBound(request *genpinv1.GetContextRequest) time.Duration {
-	return max(request.MaxStaleness.AsDuration(), s.tokenBounds[request.LeaseToken], s.tokenBounds[request.Walk.GetPageToken()])
+	return max(
+		request.MaxStaleness.AsDuration(),
+		s.tokenBounds[request.LeaseToken],
+		s.tokenBounds[request.Walk.GetPageToken()],
+	)
 }
 
 func (s *sourceIndex) indexTokens(request *genpinv1.GetContextRequest, response *genpinv1.GetContextResponse) {
@@ -103,8 +110,16 @@ func (c *checker) checkSourceBound(r *read, held, missing *write) {
 	}
 	lag := held.submitted - c.sourceCommitTimes[missing.marker]
 	if float64(lag)*(1-clockRateTolerance) > float64(bound) {
-		c.addViolation(SourceLag, "%s returned generation %d, which has %s but lacks %s, committed %v earlier; the bound is %v",
-			describeCall(r.call), r.metadata.Generation, held.marker, missing.marker, lag, bound)
+		c.addViolation(
+			SourceLag,
+			"%s returned generation %d, which has %s but lacks %s, committed %v earlier; the bound is %v",
+			describeCall(r.call),
+			r.metadata.Generation,
+			held.marker,
+			missing.marker,
+			lag,
+			bound,
+		)
 	}
 }
 
