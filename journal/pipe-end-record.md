@@ -16,5 +16,6 @@ killed, so an exporter that died after a newline looked finished. The documented
 - A line after it is an error. Otherwise two concatenated exports would commit when the second was cut.
 - A plain `append` from a pipe needs none: each line is its own transaction, and nothing depends on the end.
 - `genpin append --atomic < file` would have needed the record too, because standard input always counted as a pipe. It is now a file if it is a regular one, and is checked before anything is saved.
+- That opened a hole, which a tester found: Bash passes a here-string above 64 KiB as a deleted regular file, so `<<< "$(exporter)"` needed the record only while it was small. A file without a name now counts as a pipe.
 
 `TestEveryProperPrefixOfAPipeIsRefused` cuts an input at every byte.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"syscall"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -43,12 +44,18 @@ func openInput(command *cobra.Command, path string) (*input, error) {
 func newInput(reader io.ReadCloser, name string, source io.Reader) *input {
 	result := &input{ReadCloser: reader, name: name, size: -1}
 	if file, isFile := source.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+		if info, err := file.Stat(); err == nil && isSavedFile(info) {
 			result.file = file
 			result.size = info.Size()
 		}
 	}
 	return result
+}
+
+// isSavedFile reports whether info is a regular file that has a name. A shell passes a here-string through a pipe or
+// through a deleted file, depending on its size, and both must be treated alike.
+func isSavedFile(info os.FileInfo) bool {
+	return info.Mode().IsRegular() && info.Sys().(*syscall.Stat_t).Nlink > 0
 }
 
 // readMessage reads a file that holds one message as JSON.

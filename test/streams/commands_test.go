@@ -158,6 +158,13 @@ func TestRedirectedFileNeedsNoEndRecord(t *testing.T) {
 	arguments := []string{"append", "--atomic", "--gateway", c.Config.Gateways[0].Address}
 	require.Zero(t, cli.Run(c.ctx, arguments, file, &output, &output), &output)
 	require.Len(t, c.listItems(genpinv1.Store_STORE_GRAPH), 1)
+
+	// This is how a shell passes a large here-string.
+	require.NoError(t, os.Remove(path))
+	_, err = file.Seek(int64(len(header)), io.SeekStart)
+	require.NoError(t, err)
+	require.Equal(t, 1, cli.Run(c.ctx, arguments, file, &output, &output))
+	require.Contains(t, output.String(), "without an end record")
 }
 
 func TestAppendFromAPipeFollowsTheSchema(t *testing.T) {
