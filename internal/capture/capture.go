@@ -86,7 +86,7 @@ func Run(ctx context.Context, source Source, options Options) error {
 	r := &runner{Sink: newSink(options), source: source}
 	err := r.runUntilFailure(ctx)
 	for isFenced(err) && r.writer != nil && r.writer.reopenAfterExpiry(ctx) == nil {
-		r.Logger.Warn("starting a staged transaction again, which the outbox has discarded because it was idle for too long")
+		r.Logger.Warn("starting a staged transaction again, which the outbox has discarded after its idle timeout")
 		err = r.runUntilFailure(ctx)
 	}
 	if r.writer != nil {

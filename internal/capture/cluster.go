@@ -44,7 +44,8 @@ func (s *Sink) ExtendSchema(ctx context.Context, bindings []*mapping.Binding, is
 	if err != nil {
 		return err
 	}
-	if extended, err = s.updateFilterRestrictions(ctx, extended, bindings, isSaved); err != nil || extended.Version == s.schema.Version {
+	extended, err = s.updateFilterRestrictions(ctx, extended, bindings, isSaved)
+	if err != nil || extended.Version == s.schema.Version {
 		return err
 	}
 	if extended, err = s.Client.ExtendSchema(ctx, extended); err != nil {
@@ -55,7 +56,9 @@ func (s *Sink) ExtendSchema(ctx context.Context, bindings []*mapping.Binding, is
 }
 
 // updateFilterRestrictions returns current with the restrictions that begin or end at a new generation.
-func (s *Sink) updateFilterRestrictions(ctx context.Context, current *genpinv1.Schema, bindings []*mapping.Binding, isSaved bool) (*genpinv1.Schema, error) {
+func (s *Sink) updateFilterRestrictions(
+	ctx context.Context, current *genpinv1.Schema, bindings []*mapping.Binding, isSaved bool,
+) (*genpinv1.Schema, error) {
 	missing := mapping.ListFilterRestrictions(bindings)
 	for _, restriction := range missing {
 		restriction.Stream = s.Mapping.Name

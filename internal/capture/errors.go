@@ -20,5 +20,6 @@ func IsTransient(err error) bool {
 		return slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.ResourceExhausted}, clusterError.Code)
 	}
 	_, isNetworkError := errors.AsType[net.Error](err)
-	return isNetworkError || errors.Is(err, ErrTransient) || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	isClosed := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	return isNetworkError || isClosed || errors.Is(err, ErrTransient)
 }

@@ -48,7 +48,9 @@ func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement) (*Sweepe
 	if err := errors.Join(replacedErr, ownedErr); err != nil {
 		return nil, err
 	}
-	leftovers := &Sweeper{sink: s, generation: generation, owned: owned, savedDigest: replacement.SavedDigest, stored: newItemSet()}
+	leftovers := &Sweeper{
+		sink: s, generation: generation, owned: owned, savedDigest: replacement.SavedDigest, stored: newItemSet(),
+	}
 	for _, space := range spaces {
 		if !slices.Contains(leftovers.stores, space.GetStore()) {
 			leftovers.stores = append(leftovers.stores, space.GetStore())

@@ -237,7 +237,8 @@ func TestEveryAnswerEqualsOneCommitUnderFaults(t *testing.T) {
 	t.Logf("checked %d snapshots over %d commits and %d reconnections", answers.checkedCount.Load(), finalClock, strings.Count(f.log.String(), "reconnecting"))
 }
 
-// Each rewrite makes capture copy one table, and take the commits to the others from the slot up to the copy's snapshot.
+// Each rewrite makes capture copy one table, and take the commits to the others from the slot up to the copy's
+// snapshot.
 func TestEveryAnswerEqualsOneCommitDuringCopies(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{shape: cluster.Shape{FeatureShardCount: 2, GraphShardCount: 2}}, workloadSQL)

@@ -19,7 +19,8 @@ const (
 	delayedReload = reloadScores + "COMMIT; PERFORM pg_sleep(0.05);"
 )
 
-// startReloadWorkers starts a worker for each of transactions, which repeats it. stopWorkers requires that none has failed.
+// startReloadWorkers starts a worker for each of transactions, which repeats it. stopWorkers requires that none has
+// failed.
 func startReloadWorkers(t *testing.T, transactions ...string) (f *fixture, stopWorkers func()) {
 	f = newFixture(t, fixtureOptions{settings: []string{"deadlock_timeout=20s"}}, scoresSQL+`
 				CREATE TABLE ranks (id int PRIMARY KEY, score float8); INSERT INTO ranks VALUES (1, 2); CREATE TABLE job AS SELECT true AS is_running`)
@@ -89,8 +90,8 @@ func TestCopyBesideAQueueOfTruncationsNeedsAtMostThreeSnapshots(t *testing.T) {
 	require.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
 
-// countSnapshotsBesideReindex copies rowCount rows. After the first snapshot the table is rewritten, and after each later one
-// a job locks its index and waits for the early lock.
+// countSnapshotsBesideReindex copies rowCount rows. After the first snapshot the table is rewritten, and after each
+// later one a job locks its index and waits for the early lock.
 func countSnapshotsBesideReindex(t *testing.T, rowCount int) int {
 	f := newFixture(t, fixtureOptions{settings: []string{"autovacuum=off", "deadlock_timeout=20s"}}, scoresSQL+fmt.Sprintf(
 		"ALTER TABLE scores SET (fillfactor = 10); INSERT INTO scores SELECT generate_series(2, %d), 1", rowCount))
@@ -149,7 +150,8 @@ func TestCopyOfALargeTableNeedsNoIndexLockAfterADeadlock(t *testing.T) {
 	require.Equal(t, 3, countSnapshotsBesideReindex(t, 50_000))
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K256-no-copy-beside-queued-truncations.md.
+// This test is expected to fail, and is skipped if it does. See
+// journal/bugs/bug-K256-no-copy-beside-queued-truncations.md.
 func TestCopyEndsBesideTwoIndependentQueuesOfTruncations(t *testing.T) {
 	t.Parallel()
 	const slowScores, slowRanks = reloadScores + "PERFORM pg_sleep(0.5);", reloadRanks + "PERFORM pg_sleep(0.73);"

@@ -50,7 +50,8 @@ func TestLaterCopyDeletesItemsOfAnotherProducerOnlyOnRequest(t *testing.T) {
 	assert.Empty(t, f.listDocumentIDs())
 }
 
-// Rows with a NULL or zero vector have no document, so their updates and deletes must not change the digest of the keys.
+// Rows with a NULL or zero vector have no document, so their updates and deletes must not change the digest of the
+// keys.
 func TestCopyRecognizesItsOwnItemsAfterRowsWithoutAnItem(t *testing.T) {
 	t.Parallel()
 	const omittingMapping = articlesMapping + "  on_invalid: omit"

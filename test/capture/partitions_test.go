@@ -140,7 +140,8 @@ func TestPartitionsThatWereEmptyAtFirstCauseNoCopyAfterARestart(t *testing.T) {
 
 func TestNewPartitionWithoutFullIdentityStopsCaptureOnlyAtARowThatNeedsIt(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, fixtureOptions{}, `CREATE TABLE notes (id int PRIMARY KEY, body text STORAGE EXTERNAL, rank int, embedding vector(2)) PARTITION BY LIST (id);
+	f := newFixture(t, fixtureOptions{}, `CREATE TABLE notes (id int PRIMARY KEY, body text, rank int, embedding vector(2))
+		PARTITION BY LIST (id); ALTER TABLE notes ALTER body SET STORAGE EXTERNAL;
 		CREATE TABLE first_notes PARTITION OF notes FOR VALUES IN (1); INSERT INTO notes VALUES (1, repeat('x', 5000), 1, '[1,0]')`)
 	const mappingText = `tables: [{table: notes, features: [{group: note, id: "n-{id}", columns: [body, rank]}], documents: [{id: "n-{id}", vector: embedding}]}]`
 	const remedy = `ALTER TABLE "public"."%s_notes" REPLICA IDENTITY FULL`

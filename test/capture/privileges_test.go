@@ -148,7 +148,8 @@ func TestTableOfATrustedOwnerIsReadWithSELECT(t *testing.T) {
 	assert.Equal(t, map[string]any{"twice": 2.0}, f.readFeatures("c-1"))
 }
 
-// The function was harmless when its owner created the expression. The planner evaluates a call with constant arguments.
+// The function was harmless when its owner created the expression. The planner evaluates a call with constant
+// arguments.
 const (
 	applicationScoresSQL = scoresSQL + `CREATE ROLE application; ALTER TABLE scores OWNER TO application; GRANT CREATE ON SCHEMA public TO application;
 		CREATE ROLE reader LOGIN REPLICATION PASSWORD 'secret-of-reader'; GRANT SELECT ON scores TO reader; CREATE PUBLICATION genpin FOR TABLE scores;

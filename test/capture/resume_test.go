@@ -28,7 +28,9 @@ const (
 // requireSameIDs compares the ids of the feature store with those of the table scores.
 func (f *fixture) requireSameIDs() {
 	f.t.Helper()
-	rows, _ := f.connect().Query(f.t.Context(), "SELECT 'c-' || id FROM scores")
+	connection := f.connect()
+	defer connection.Close(f.t.Context())
+	rows, _ := connection.Query(f.t.Context(), "SELECT 'c-' || id FROM scores")
 	expected, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	require.NoError(f.t, err)
 	marker, err := f.client.CreateSourceMarker(f.t.Context())

@@ -133,7 +133,8 @@ func TestFencedInstanceNamesItsSuccessorAndLeavesTheSlot(t *testing.T) {
 	assert.Equal(t, 1, f.countCopies())
 }
 
-// startBlockedReplay returns once a copy reads the slot, with more changes than a producer's window, and the outbox is paused.
+// startBlockedReplay returns once a copy reads the slot, with more changes than a producer's window, and the outbox is
+// paused.
 func startBlockedReplay(t *testing.T, callTimeout time.Duration) (c *runningCapture, resumeOutbox func()) {
 	t.Parallel()
 	f := newFixture(t, fixtureOptions{}, scoresSQL+notesSQL)

@@ -105,7 +105,8 @@ func TestCopyDoesNotWaitForATransactionOutsideItsSnapshot(t *testing.T) {
 	assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 }
 
-// Each transaction ends only once capture waits for it, so one of them holds a table whenever a slot exports its snapshot.
+// Each transaction ends only once capture waits for it, so one of them holds a table whenever a slot exports its
+// snapshot.
 func TestCopyEndsWhileTablesAreTruncatedInTurn(t *testing.T) {
 	t.Parallel()
 	for _, tableNames := range [][]string{{"scores"}, {"scores", "ranks"}} {

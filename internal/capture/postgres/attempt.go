@@ -109,7 +109,8 @@ func (a *attempt) connectSameServer(ctx context.Context) (*source, error) {
 	return connectServer(ctx, a.source.config, a.source.serverStart)
 }
 
-// prepareSource checks the mapping against the source and the cluster. Only then it opens the stream and publishes the tables.
+// prepareSource checks the mapping against the source and the cluster. Only then it opens the stream and publishes the
+// tables.
 func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 	current, err := a.source.readCatalog(ctx, a.Mapping)
 	if err != nil {
@@ -153,7 +154,8 @@ func (a *attempt) prepareSource(ctx context.Context) (*catalog, error) {
 		if err != nil {
 			return nil, err
 		}
-		// An event trigger may have changed the settings or the role of this session, so the next attempt opens another.
+		// An event trigger may have changed the settings or the role of this session, so the next attempt opens
+		// another.
 		return nil, errCatalogChanged
 	}
 	for _, table := range current.tables {

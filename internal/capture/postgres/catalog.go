@@ -103,8 +103,8 @@ func (c *catalog) check() error {
 		}
 		// Its rows would be sent under the name, and with the filter, of any ancestor that is published for a while.
 		if table.root.isPartition && c.hasPartitionedTable() {
-			return table.Errorf("it is a partition, so it cannot be captured if it or another mapped table is partitioned; " +
-				"map the table at the top of its hierarchy, or only ordinary tables and partitions that hold rows")
+			return table.Errorf("it is a partition, so it cannot be captured if it or another mapped table is " +
+				"partitioned; map the table at the top of its hierarchy, or no partitioned table")
 		}
 		if err := c.publication.checkTable(table); err != nil {
 			return err

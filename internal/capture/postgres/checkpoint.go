@@ -22,7 +22,8 @@ const (
 	// Format 2 has the same encoding, but its slot has no history id in its name.
 	checkpointFormat2 = 0x67656e70696e0002
 
-	// A checkpoint of format 1 has a fixed size. It starts with the position, and ends with the phase of the initial copy and the format.
+	// A checkpoint of format 1 has a fixed size. It starts with the position, and ends with the phase of the initial
+	// copy and the format.
 	format1Bytes        = 34
 	format1PhaseCopying = 2
 
@@ -53,7 +54,8 @@ type checkpointHeader struct {
 	Format   uint64
 	// Database has a slot that belongs to this stream, or will have one.
 	Database databaseID
-	// If Position is 0, History is empty. Before format 3 its EndPosition was then the highest that the slot could have.
+	// If Position is 0, History is empty. Before format 3 its EndPosition was then the highest that the slot could
+	// have.
 	History historyPoint
 	// ServerStart identifies the run of the server that is known to have History.
 	ServerStart int64
@@ -77,10 +79,11 @@ func (h *checkpointHeader) trackDivergence(previous checkpointHeader) {
 	}
 }
 
-// getConfirmablePosition returns the position to confirm to the slot once h is saved. After a commit, and beyond a copy, it is odd, so that
-// findGap can tell it from that of a slot that was created or advanced by hand: WAL records are aligned, so those are
-// even. No record begins in the byte before Position, so the slot skips the same commits. It must not be
-// earlier in a record: a standby that has only a part of the record would synchronize the slot, and discard that part when promoted.
+// getConfirmablePosition returns the position to confirm to the slot once h is saved. After a commit, and beyond a
+// copy, it is odd, so that findGap can tell it from that of a slot that was created or advanced by hand: WAL records
+// are aligned, so those are even. No record begins in the byte before Position, so the slot skips the same commits. It
+// must not be earlier in a record: a standby that has only a part of the record would synchronize the slot, and discard
+// that part when promoted.
 func (h checkpointHeader) getConfirmablePosition() pglogrepl.LSN {
 	if h.Position > cmp.Or(h.History.CommitPosition, h.History.EndPosition) && h.Position%2 == 0 {
 		return h.Position - 1
@@ -132,7 +135,8 @@ func newManifest(tables map[string]tableRecord) (manifest, error) {
 	if err := compressor.Close(); err != nil {
 		return manifest{}, err
 	}
-	if size := encoded.Len() + binary.Size(checkpointHeader{}) + len(tables)*keyDigestBytes; size > limits.MaxSourceCheckpointBytes {
+	size := encoded.Len() + binary.Size(checkpointHeader{}) + len(tables)*keyDigestBytes
+	if size > limits.MaxSourceCheckpointBytes {
 		return manifest{}, fmt.Errorf("the mapping of %d tables needs a source checkpoint of %d bytes, expected at most %d; divide it between two captures",
 			len(tables), size, limits.MaxSourceCheckpointBytes)
 	}
@@ -178,7 +182,8 @@ func decodeCheckpoint(encoded []byte) (checkpoint, error) {
 	return decoded, nil
 }
 
-// decodeTables sets the manifest, and the digests, which follow it. It ignores the timeline that format 2 can have last.
+// decodeTables sets the manifest, and the digests, which follow it. It ignores the timeline that format 2 can have
+// last.
 func (c *checkpoint) decodeTables(encoded []byte) error {
 	reader := bytes.NewReader(encoded)
 	decompressor, err := zlib.NewReader(reader)

@@ -37,13 +37,15 @@ func (m *lockMonitor) checkClusterWait(ctx context.Context, timeout time.Duratio
 		return nil
 	}
 	if time.Since(*startTime) >= timeout {
-		return fmt.Errorf("%w: the copy has released its snapshot, because the cluster has taken nothing for %s", capture.ErrTransient, timeout)
+		return fmt.Errorf("%w: the copy has released its snapshot, because the cluster has taken nothing for %s",
+			capture.ErrTransient, timeout)
 	}
 	var isBlocking bool
-	err := m.source.connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pg_blocking_pids(pid) && $1::int[])",
-		m.listProcessIDs()).Scan(&isBlocking)
+	const query = "SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND pg_blocking_pids(pid) && $1::int[])"
+	err := m.source.connection.QueryRow(ctx, query, m.listProcessIDs()).Scan(&isBlocking)
 	if isBlocking {
-		return fmt.Errorf("%w: the copy has released its locks, because it waits for the cluster and another session needs them", capture.ErrTransient)
+		return fmt.Errorf("%w: the copy has released its locks, because it waits for the cluster and another "+
+			"session needs them", capture.ErrTransient)
 	}
 	return err
 }

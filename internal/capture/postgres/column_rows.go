@@ -64,7 +64,8 @@ func (t *sourceTable) listAlteredColumns(saved columnRows) []alteredColumn {
 			anchorIndex, distance = current.findAnchor(saved, index, 1)
 		}
 		result := alteredColumn{name: column.name, distance: distance}
-		if found := slices.IndexFunc(t.attributes, func(anchor attribute) bool { return anchor.number == anchorIndex+1 }); found >= 0 {
+		isAnchor := func(other attribute) bool { return other.number == anchorIndex+1 }
+		if found := slices.IndexFunc(t.attributes, isAnchor); found >= 0 {
 			result.anchorName = t.attributes[found].name
 		}
 		altered = append(altered, result)

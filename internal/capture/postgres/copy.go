@@ -63,7 +63,9 @@ func (a *attempt) prepareCopy(ctx context.Context, p *plan) (*capture.Sweeper, e
 		a.Logger.Info("copying a table", "table", table.String(), "cause", table.copyCause)
 	}
 	return a.NewSweeper(ctx, capture.Replacement{
-		RemovedKeySpaces: p.removedKeySpaces, CopiedKeySpaces: p.listCopiedKeySpaces(), SavedDigest: a.takeReplacedDigest(p),
+		RemovedKeySpaces: p.removedKeySpaces,
+		CopiedKeySpaces:  p.listCopiedKeySpaces(),
+		SavedDigest:      a.takeReplacedDigest(p),
 	})
 }
 
@@ -131,7 +133,9 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, l
 			return err
 		}
 		isReading = true
-		return a.copyChunks(ctx, &rowCopier{attempt: a, plan: p, snapshot: taken.snapshot, chunks: chunks, leftovers: leftovers, monitor: monitor})
+		return a.copyChunks(ctx, &rowCopier{
+			attempt: a, plan: p, snapshot: taken.snapshot, chunks: chunks, leftovers: leftovers, monitor: monitor,
+		})
 	})
 	if isReading && isTransient(err) {
 		a.hasInterruptedRead = true
@@ -182,7 +186,8 @@ func (a *attempt) beginCopy(ctx context.Context, p *plan, taken copySnapshot, mo
 	if err != nil {
 		return nil, err
 	}
-	if err := monitor.clusterWait.measureCall(func() error { return a.ExtendSchema(ctx, p.listBindings(), false) }); err != nil {
+	err = monitor.clusterWait.measureCall(func() error { return a.ExtendSchema(ctx, p.listBindings(), false) })
+	if err != nil {
 		return nil, err
 	}
 	if a.writer.checkpoint.manifest, err = p.newManifest(); err != nil {
@@ -290,7 +295,8 @@ func (a *attempt) checkCopiedTables(ctx context.Context, p *plan) error {
 
 // newPlan compares current with the saved manifest. gap is why the slot cannot be used, or "".
 func (a *attempt) newPlan(current *catalog, gap string) *plan {
-	return a.newPlanWithCauses(current, func(table *sourceTable) string { return cmp.Or(gap, a.copyCauses[table.Table]) })
+	getKnownCause := func(table *sourceTable) string { return cmp.Or(gap, a.copyCauses[table.Table]) }
+	return a.newPlanWithCauses(current, getKnownCause)
 }
 
 func (a *attempt) newPlanWithCauses(current *catalog, getKnownCause func(*sourceTable) string) *plan {

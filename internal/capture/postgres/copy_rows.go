@@ -68,12 +68,13 @@ func (a *attempt) lockLeaves(ctx context.Context, p *plan) ([]chunk, error) {
 				a.hasContendedLeaves = true
 				return nil, table.Errorf("%w: %s was rewritten while the snapshot was taken", capture.ErrTransient, leaf.quotedName)
 			}
-			// COPY locks no index, which a job that waits for the copy's locks may hold. It costs a leaf of one chunk nothing,
-			// so that needs no deadlock first.
+			// COPY locks no index, which a job that waits for the copy's locks may hold. It costs a leaf of one chunk
+			// nothing, so that needs no deadlock first.
 			avoidsIndexes := a.hasContendedIndexes || a.hasContendedLeaves && blockCount <= chunkBlockCount
 			cause := "the copy is contended"
 			if !avoidsIndexes || table.hasUsedGeneratedColumn(leaf) {
-				if cause, err = s.findCopyStatementCause(ctx, table.sourceTable, leaf, a.Mapping.TrustedOwners); err != nil {
+				cause, err = s.findCopyStatementCause(ctx, table.sourceTable, leaf, a.Mapping.TrustedOwners)
+				if err != nil {
 					return nil, err
 				}
 			}
@@ -193,7 +194,8 @@ func (a *attempt) copyChunks(ctx context.Context, copier *rowCopier) error {
 func (c *rowCopier) runReaders(ctx context.Context) error {
 	readers, readContext := errgroup.WithContext(ctx)
 	readers.Go(func() error { return c.readChunks(readContext, c.source) })
-	// Every connection locks every leaf. The source has room for two holders of each lock, so this takes half of it at most.
+	// Every connection locks every leaf. The source has room for two holders of each lock, so this takes half of it at
+	// most.
 	maxConnectionCount := c.source.lockCapacity / max(len(c.plan.listCopiedLeaves()), 1)
 	for range min(getWorkerCount(), len(c.chunks), maxConnectionCount) - 1 {
 		readers.Go(func() error {
@@ -219,7 +221,8 @@ func (c *rowCopier) stageRows(ctx context.Context) error {
 	for rows := range c.converted {
 		current := c.chunks[rows.chunkIndex]
 		c.writer.checkpoint.keyDigests[c.plan.tables[current.tableIndex].root.quotedName] += rows.digest
-		if err := c.monitor.clusterWait.measureCall(func() error { return c.writer.AddEvents(ctx, rows.puts...) }); err != nil {
+		err := c.monitor.clusterWait.measureCall(func() error { return c.writer.AddEvents(ctx, rows.puts...) })
+		if err != nil {
 			return err
 		}
 		if rows.isUnidentified {
@@ -239,8 +242,8 @@ func (c *rowCopier) stageRows(ctx context.Context) error {
 		}
 		// A small copy is repeated faster than it is resumed.
 		if progress.Cursor != previousCursor && (c.writer.IsStaging() || rowCount >= capture.PartEventCount) {
-			err := c.monitor.clusterWait.measureCall(func() error { return c.writer.StageWithPosition(ctx, progress.encode()) })
-			if err != nil {
+			stageProgress := func() error { return c.writer.StageWithPosition(ctx, progress.encode()) }
+			if err := c.monitor.clusterWait.measureCall(stageProgress); err != nil {
 				return err
 			}
 		}
@@ -283,7 +286,8 @@ func (c *rowCopier) readChunks(ctx context.Context, reader *source) error {
 		if err := c.readChunk(ctx, reader, index, bindings[c.chunks[index].tableIndex]); err != nil {
 			return err
 		}
-		// This releases the planner's locks on the leaf's indexes. Another connection could otherwise queue behind a REINDEX that waits for this one.
+		// This releases the planner's locks on the leaf's indexes. Another connection could otherwise queue behind a
+		// REINDEX that waits for this one.
 		if _, err := reader.connection.Exec(ctx, "ROLLBACK TO reading"); err != nil {
 			return err
 		}

@@ -11,12 +11,14 @@ import (
 // copyTextUnescaper reverses the escapes that COPY writes in its text format.
 var copyTextUnescaper = strings.NewReplacer(`\\`, `\`, `\b`, "\b", `\f`, "\f", `\n`, "\n", `\r`, "\r", `\t`, "\t", `\v`, "\v")
 
-// untrustedCodeQuery looks for a role that could make the planner run its code for a SELECT of the relation $1, and that
-// neither has the privileges of capture's role nor is one of $3. The first column names such an owner of one of the
-// relations $2, who could add an expression at any time. The second names an object of such a role in an existing expression.
-// An inlined function, such as that of ||, finds casts without a recorded dependency, so any expression may use any cast.
+// untrustedCodeQuery looks for a role that could make the planner run its code for a SELECT of the relation $1, and
+// that neither has the privileges of capture's role nor is one of $3. The first column names such an owner of one of
+// the relations $2, who could add an expression at any time. The second names an object of such a role in an existing
+// expression. An inlined function, such as that of ||, finds casts without a recorded dependency, so any expression may
+// use any cast.
 const untrustedCodeQuery = `WITH untrusted AS (
-		SELECT oid, rolname FROM pg_roles WHERE NOT pg_has_role(oid, session_user, 'MEMBER') AND (rolname = ANY ($3::text[])) IS NOT TRUE),
+		SELECT oid, rolname FROM pg_roles
+		WHERE NOT pg_has_role(oid, session_user, 'MEMBER') AND (rolname = ANY ($3::text[])) IS NOT TRUE),
 	expression (classid, objid) AS (
 		SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid = $1
 		UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext WHERE stxrelid = $1),
@@ -25,7 +27,8 @@ const untrustedCodeQuery = `WITH untrusted AS (
 		UNION ALL SELECT 'pg_proc'::regclass, castfunc FROM pg_cast
 		WHERE EXISTS (SELECT FROM pg_index WHERE indrelid = $1 AND (indexprs IS NOT NULL OR indpred IS NOT NULL))
 			OR EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = $1 AND stxexprs IS NOT NULL))
-	SELECT (SELECT coalesce(min(rolname::text), '') FROM untrusted WHERE oid IN (SELECT relowner FROM pg_class WHERE oid = ANY ($2::oid[]))),
+	SELECT (SELECT coalesce(min(rolname::text), '') FROM untrusted
+			WHERE oid IN (SELECT relowner FROM pg_class WHERE oid = ANY ($2::oid[]))),
 		coalesce(min(pg_describe_object(refclassid, refobjid, 0)), '')
 	FROM dependency
 	WHERE CASE refclassid
@@ -38,19 +41,23 @@ const untrustedCodeQuery = `WITH untrusted AS (
 // findSelectObstacle returns why leaf must not be read with SELECT and how to change that, or "". To plan a SELECT,
 // PostgreSQL evaluates and inlines the functions in the expressions of indexes and statistics, with the privileges
 // and the search_path of the session. It needs a savepoint that is then rolled back.
-func (s *source) findSelectObstacle(ctx context.Context, table *sourceTable, leaf *member, trustedOwners []string) (string, error) {
+func (s *source) findSelectObstacle(
+	ctx context.Context, table *sourceTable, leaf *member, trustedOwners []string,
+) (string, error) {
 	// An index of a partitioned table is also created on its partitions.
 	indexedOIDs := append(listOIDs(listPartitioned(table.members)), leaf.oid)
 	var ownerName, objectName string
-	switch err := s.connection.QueryRow(ctx, untrustedCodeQuery, leaf.oid, indexedOIDs, trustedOwners).Scan(&ownerName, &objectName); {
+	const remedy = "if it may have that user's privileges, list it under trusted_owners in the mapping file"
+	result := s.connection.QueryRow(ctx, untrustedCodeQuery, leaf.oid, indexedOIDs, trustedOwners)
+	switch err := result.Scan(&ownerName, &objectName); {
 	case err != nil:
 		return "", err
 	case ownerName != "":
 		return fmt.Sprintf("the owner %q could make a SELECT of %s run code as capture's user; "+
-			"if it may have that user's privileges, list it under trusted_owners in the mapping file", ownerName, leaf.quotedName), nil
+			remedy, ownerName, leaf.quotedName), nil
 	case objectName != "":
-		return fmt.Sprintf("an index or statistics expression of %s uses %s, whose owner could make a SELECT run code as capture's user; "+
-			"if it may have that user's privileges, list it under trusted_owners in the mapping file", leaf.quotedName, objectName), nil
+		return fmt.Sprintf("an index or statistics expression of %s uses %s, whose owner could make a SELECT run "+
+			"code as capture's user; "+remedy, leaf.quotedName, objectName), nil
 	}
 	selectSettings := newSettingsQuery()
 	results, planErr := s.connection.PgConn().Exec(ctx,
@@ -76,7 +83,9 @@ func newSettingsQuery() string {
 
 // findCopyStatementCause returns why leaf must be read with COPY, or "". COPY uses no planner, but cannot read a range
 // of blocks or a generated column.
-func (s *source) findCopyStatementCause(ctx context.Context, table *sourceTable, leaf *member, trustedOwners []string) (string, error) {
+func (s *source) findCopyStatementCause(
+	ctx context.Context, table *sourceTable, leaf *member, trustedOwners []string,
+) (string, error) {
 	var cause string
 	err := s.runAndReleaseLocks(ctx, func() (err error) {
 		cause, err = s.findSelectObstacle(ctx, table, leaf, trustedOwners)

@@ -96,7 +96,8 @@ func isDeadlock(err error) bool {
 	return errors.Is(err, errDeadlock) || hasCodePrefix(err, deadlockCodes)
 }
 
-// runWithPeriodicCheck calls check after each deadlockCheckInterval until run returns. An error of either cancels the other.
+// runWithPeriodicCheck calls check after each deadlockCheckInterval until run returns. An error of either cancels the
+// other.
 func runWithPeriodicCheck(ctx context.Context, run, check func(context.Context) error) error {
 	done := make(chan struct{})
 	group, ctx := errgroup.WithContext(ctx)
@@ -144,7 +145,8 @@ func newLockStatement(leaf *member) string {
 	return "LOCK TABLE ONLY " + leaf.quotedName + " IN ACCESS SHARE MODE"
 }
 
-// lockLeaf waits in the queue for a lock on leaf, unless that would close a cycle with the locks of s. It needs a lockMonitor.
+// lockLeaf waits in the queue for a lock on leaf, unless that would close a cycle with the locks of s. It needs a
+// lockMonitor.
 func (s *source) lockLeaf(ctx context.Context, leaf *member) error {
 	statement := newLockStatement(leaf)
 	if _, err := s.connection.Exec(ctx, "SAVEPOINT free_leaf; "+statement+" NOWAIT; RELEASE free_leaf"); !hasCodePrefix(err, lockNotAvailableCodes) {

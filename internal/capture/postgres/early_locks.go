@@ -16,7 +16,8 @@ const (
 	maxEarlyLockDuration = 10 * time.Second
 	// maxEarlyDeadlockCount bounds how often the leaves are locked again while nothing else delays the snapshot.
 	maxEarlyDeadlockCount = 4
-	// barrierLockKeys identify the shared advisory lock that marks a barrier, so that two captures do not wait for each other's.
+	// barrierLockKeys identify the shared advisory lock that marks a barrier, so that two captures do not wait for each
+	// other's.
 	barrierLockKeys = "1734700656, 1768841826"
 	// barrierProcessIDsQuery selects the backends that are in a barrier, in any database.
 	barrierProcessIDsQuery = "SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND (classid, objid, objsubid) = (" + barrierLockKeys + ", 2)"
@@ -28,8 +29,8 @@ const (
 // the slot's snapshot. No statement of that transaction takes a snapshot, so it can still import one.
 //
 // The creation waits for the running transactions, and then once more for those that have begun meanwhile. Any of them
-// may need an exclusive lock on a leaf, and any later one may rewrite it. So a barrier, which is an empty transaction of
-// monitor, prolongs the second wait until the others have ended and the leaves are locked.
+// may need an exclusive lock on a leaf, and any later one may rewrite it. So a barrier, which is an empty transaction
+// of monitor, prolongs the second wait until the others have ended and the leaves are locked.
 func (a *attempt) createSlotBesideLocks(ctx context.Context, slot *temporarySlot, leaves []*member, monitor *source) error {
 	processID, err := readProcessID(ctx, slot.connection)
 	if err != nil {
@@ -84,7 +85,8 @@ type earlyLocker struct {
 	unlocked []*member
 }
 
-// run needs a barrier on l.source from before the creation. That prolongs the first wait until the barrier on l.monitor has begun.
+// run needs a barrier on l.source from before the creation. That prolongs the first wait until the barrier on l.monitor
+// has begun.
 func (l *earlyLocker) run(ctx context.Context) error {
 	if _, err := l.waitUntilSlotIsBlocked(ctx); err != nil {
 		return err
@@ -145,13 +147,15 @@ func (l *earlyLocker) waitUntilSlotReachesBarrier(ctx context.Context) error {
 	})
 }
 
-// runWithBarrierKeepalive calls run, which must not use l.monitor, and keeps the barrier from reaching its idle timeout.
+// runWithBarrierKeepalive calls run, which must not use l.monitor, and keeps the barrier from reaching its idle
+// timeout.
 func (l *earlyLocker) runWithBarrierKeepalive(ctx context.Context, run func(context.Context) error) error {
 	return runWithPeriodicCheck(ctx, run, l.monitor.connection.Ping)
 }
 
-// lockLeaves begins a transaction, and locks as many leaves as it can. isReady is true once l.awaitedIDs have ended, and
-// it has waited for one holder of each unlocked leaf. Otherwise the transaction may be part of a deadlock, and must end.
+// lockLeaves begins a transaction, and locks as many leaves as it can. isReady is true once l.awaitedIDs have ended,
+// and it has waited for one holder of each unlocked leaf. Otherwise the transaction may be part of a deadlock, and must
+// end.
 func (l *earlyLocker) lockLeaves(ctx context.Context) (isReady bool, err error) {
 	if _, err := l.source.connection.Exec(ctx, beginSnapshotStatement); err != nil {
 		return false, err
@@ -207,8 +211,8 @@ func (l *earlyLocker) lockFirstLeaf(ctx context.Context) error {
 	})
 }
 
-// tryLockLeaves returns the leaves that it could not lock within deadlockCheckInterval. It waits only after it has locked
-// those that are free, which the holder of the others may truncate next.
+// tryLockLeaves returns the leaves that it could not lock within deadlockCheckInterval. It waits only after it has
+// locked those that are free, which the holder of the others may truncate next.
 func (s *source) tryLockLeaves(ctx context.Context, leaves []*member) (unlocked []*member, err error) {
 	for _, leaf := range leaves {
 		if isLocked, err := s.tryLock(ctx, leaf, " NOWAIT"); err != nil {

@@ -28,8 +28,9 @@ const (
 )
 
 var (
-	errHostList = errors.New("the connection string lists several hosts, but capture cannot tell which of them the application writes to; " +
-		"give the one endpoint through which the application writes: a proxy, a virtual address or a DNS name that follows the primary")
+	errHostList = errors.New("the connection string lists several hosts, but capture cannot tell which of them the " +
+		"application writes to; give the one endpoint through which the application writes: " +
+		"a proxy, a virtual address or a DNS name that follows the primary")
 	errSeveralServers = fmt.Errorf("%w: the endpoint leads to several servers", capture.ErrTransient)
 	errServerChanged  = fmt.Errorf("%w: the source has restarted or failed over", capture.ErrTransient)
 

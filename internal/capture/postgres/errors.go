@@ -15,8 +15,9 @@ import (
 var (
 	// Connection, rollback, resources, operator intervention; a slot that another process still holds.
 	transientCodes = []string{"08", "40", "53", "57", "55006"}
-	// A value that cannot be printed, a program limit, a missing WAL file; before version 18, a write while the publication did not exist;
-	// an internal error, such as a value whose text form exceeds the allocation limit of 1 GB.
+	// A value that cannot be printed, a program limit, a missing WAL file; before version 18, a write while the
+	// publication did not exist; an internal error, such as a value whose text form exceeds the allocation limit of 1
+	// GB.
 	undecodableLogCodes        = []string{"22", "54", "58P01", "42704", "XX"}
 	insufficientPrivilegeCodes = []string{"42501"}
 	lockNotAvailableCodes      = []string{"55P03"}
@@ -67,5 +68,6 @@ func isTransient(err error) bool {
 	if _, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
 		return hasCodePrefix(err, transientCodes)
 	}
-	return capture.IsTransient(err) || errors.Is(err, pgconn.ErrConnClosed) || errors.Is(err, pgconn.ErrStandbyConnection)
+	lacksPrimary := errors.Is(err, pgconn.ErrConnClosed) || errors.Is(err, pgconn.ErrStandbyConnection)
+	return lacksPrimary || capture.IsTransient(err)
 }

@@ -9,7 +9,8 @@ import (
 
 const (
 	insertPositionQuery = "SELECT pg_current_wal_insert_lsn()::text"
-	runningIDsQuery     = "SELECT transactionid::text::bigint FROM pg_locks WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'"
+	runningIDsQuery     = `SELECT transactionid::text::bigint FROM pg_locks
+		WHERE locktype = 'transactionid' AND mode = 'ExclusiveLock'`
 )
 
 // follower runs the goroutines that follow the slot. It has one watcher at a time, for one plan.
@@ -23,7 +24,8 @@ type follower struct {
 	watcherDone chan struct{}
 }
 
-// followSlot saves the slot's transactions until an error, or until the catalog changes in a way that needs a new stream.
+// followSlot saves the slot's transactions until an error, or until the catalog changes in a way that needs a new
+// stream.
 func (a *attempt) followSlot(ctx context.Context, p *plan) error {
 	if err := a.ExtendSchema(ctx, p.listBindings(), true); err != nil {
 		return err
@@ -78,7 +80,8 @@ func (f *follower) startPlan(ctx context.Context, p *plan) (_ *probeResults, err
 	identityWarning := f.reportPartitionIdentities(p)
 	probes := newProbeResults(f.probeRequests)
 	catalogWatcher := &watcher{
-		source: f.source, markers: &f.markers, file: f.Mapping, expected: p.catalog, results: probes, setStatus: f.SetStatus,
+		source: f.source, markers: &f.markers, file: f.Mapping, expected: p.catalog, results: probes,
+		setStatus: f.SetStatus,
 		findWarning: func(ctx context.Context) (string, error) {
 			slotWarning, err := f.reportUnusedSlots(ctx)
 			return cmp.Or(identityWarning, slotWarning), err
@@ -93,8 +96,8 @@ func (f *follower) startPlan(ctx context.Context, p *plan) (_ *probeResults, err
 	return probes, nil
 }
 
-// switchPlan follows a change of the catalog with the open stream, or returns errCatalogChanged if the change affects the
-// conversion of rows or needs a copy. A new stream would read the WAL again from the start of the source's oldest
+// switchPlan follows a change of the catalog with the open stream, or returns errCatalogChanged if the change affects
+// the conversion of rows or needs a copy. A new stream would read the WAL again from the start of the source's oldest
 // running transaction, which can take minutes. The publisher calls it between two commits, once the watcher has found
 // the change.
 func (f *follower) switchPlan(ctx context.Context) (*probeResults, error) {

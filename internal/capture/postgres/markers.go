@@ -43,7 +43,7 @@ func (a *attempt) feedMarkers(ctx context.Context, feed *markerFeed, probeReques
 		case marker == 0 || errors.Is(err, errServerChanged) || errors.Is(err, errSeveralServers):
 			return err
 		case ctx.Err() == nil && feed.failure.Swap(&err) == nil:
-			a.Logger.Warn("cannot check which server the endpoint leads to, so the stream counts as lagging", "error", err)
+			a.Logger.Warn("cannot check which server the endpoint leads to, so the stream lags", "error", err)
 		}
 		if err := wait.Sleep(ctx, markerInterval-time.Since(startTime)); err != nil {
 			return err

@@ -40,8 +40,10 @@ func (p emptinessProof) coversTransaction(begin *pglogrepl.BeginMessage) bool {
 // and DETACH update the row of every column, so it looks for an inherited column whose row was written by the command
 // that wrote the row of the system column ctid. An aborted update overwrites cmin, and shows in xmax.
 const isCreatedAsPartitionQuery = `SELECT bool_and(EXISTS (SELECT FROM pg_attribute system, pg_attribute inherited
-		WHERE system.attrelid = oid AND system.attnum = -1 AND inherited.attrelid = oid AND inherited.attnum > 0 AND NOT inherited.attislocal
-			AND inherited.xmin = system.xmin AND inherited.cmin = system.cmin AND inherited.xmax = '0' AND system.xmax = '0'))
+		WHERE system.attrelid = oid AND system.attnum = -1
+			AND inherited.attrelid = oid AND inherited.attnum > 0 AND NOT inherited.attislocal
+			AND inherited.xmin = system.xmin AND inherited.cmin = system.cmin
+			AND inherited.xmax = '0' AND system.xmax = '0'))
 	FROM unnest($1::oid[]) oid`
 
 func (a *attempt) getPartitionID(table *sourceTable, leaf *member) partitionID {
@@ -77,19 +79,23 @@ func (a *attempt) proveNewPartitionsEmpty(ctx context.Context, current *catalog)
 }
 
 // proveEmpty looks for a proof for leaf. newParents include those of its ancestors that are new too.
-func (s *source) proveEmpty(ctx context.Context, leaf *member, newParents []*member) (_ emptinessProof, isProved bool, err error) {
+func (s *source) proveEmpty(
+	ctx context.Context, leaf *member, newParents []*member,
+) (_ emptinessProof, isProved bool, err error) {
 	var position pglogrepl.LSN
 	if err := s.connection.QueryRow(ctx, insertPositionQuery).Scan(&position); err != nil {
 		return emptinessProof{}, false, err
 	}
-	err = s.connection.QueryRow(ctx, "SELECT pg_relation_size($1::oid) IS NOT DISTINCT FROM 0", leaf.oid).Scan(&isProved)
+	const hasNoBlockQuery = "SELECT pg_relation_size($1::oid) IS NOT DISTINCT FROM 0"
+	err = s.connection.QueryRow(ctx, hasNoBlockQuery, leaf.oid).Scan(&isProved)
 	// A relation's first file is named by its OID. TRUNCATE, SET UNLOGGED and a rewrite replace it.
 	if err != nil || isProved || leaf.fileNode != leaf.oid {
 		return emptinessProof{position: position}, isProved, err
 	}
 	creatorID, err := strconv.ParseUint(leaf.parentRowVersion, 10, 32)
 	if err == nil {
-		err = s.connection.QueryRow(ctx, isCreatedAsPartitionQuery, append(listOIDs(newParents), leaf.oid)).Scan(&isProved)
+		oids := append(listOIDs(newParents), leaf.oid)
+		err = s.connection.QueryRow(ctx, isCreatedAsPartitionQuery, oids).Scan(&isProved)
 	}
 	return emptinessProof{creatorID: uint32(creatorID)}, isProved, err
 }

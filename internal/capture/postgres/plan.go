@@ -195,14 +195,16 @@ func (p *plan) listCopiedFlags() []bool {
 
 // replacesSameItems reports whether p and other, which compare with the same saved manifest, replace the same items.
 func (p *plan) replacesSameItems(other *plan) bool {
-	return slices.Equal(p.listCopiedFlags(), other.listCopiedFlags()) && slices.Equal(p.listCopiedKeySpaces(), other.listCopiedKeySpaces())
+	return slices.Equal(p.listCopiedFlags(), other.listCopiedFlags()) &&
+		slices.Equal(p.listCopiedKeySpaces(), other.listCopiedKeySpaces())
 }
 
-// canReplace reports whether p can continue the stream of previous: neither needs a copy, the bindings of previous serve
-// for p, and the rows that previous has admitted, but that are not saved yet, are still those of their tables.
+// canReplace reports whether p can continue the stream of previous: neither needs a copy, the bindings of previous
+// serve for p, and the rows that previous has admitted, but that are not saved yet, are still those of their tables.
 func (p *plan) canReplace(previous *plan) bool {
 	for index, table := range p.tables {
-		hasSameBinding := len(table.stableLabels) == 0 && reflect.DeepEqual(table.listUsedColumns(), previous.tables[index].listUsedColumns())
+		hasSameBinding := len(table.stableLabels) == 0 &&
+			reflect.DeepEqual(table.listUsedColumns(), previous.tables[index].listUsedColumns())
 		if !hasSameBinding || table.findCopyCause(previous.versions[index], p.versions[index]) != "" {
 			return false
 		}
@@ -215,8 +217,8 @@ func (p *plan) isLaterThan(begin *pglogrepl.BeginMessage) bool {
 	return begin.FinalLSN < p.position || slices.Contains(p.enumWriterIDs, begin.Xid)
 }
 
-// checkOrigin returns why a row with origin, and so the rows up to the next origin, cannot be used, or nil. A probe of the
-// catalog of p must have covered its commit, so that p is not just outdated.
+// checkOrigin returns why a row with origin, and so the rows up to the next origin, cannot be used, or nil. A probe of
+// the catalog of p must have covered its commit, so that p is not just outdated.
 func (p *plan) checkOrigin(tableIndex int, origin *rowOrigin) error {
 	table := p.tables[tableIndex]
 	if !slices.ContainsFunc(table.members, func(m *member) bool { return m.oid == origin.leafOID }) {

@@ -8,14 +8,16 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// poolerProbeCount is how often checkDedicatedBackend compares backends. Other clients of a pool can make one comparison pass.
+// poolerProbeCount is how often checkDedicatedBackend compares backends. Other clients of a pool can make one
+// comparison pass.
 const poolerProbeCount = 8
 
 var errTransactionPooler = errors.New("the connection string leads to a transaction pooler, which would lose capture's session settings or give them to other clients; " +
 	"connect directly to the server")
 
 // checkDedicatedBackend refuses a connection whose backend is shared with other clients. It changes no setting. If a
-// proxy has replaced the process id of the handshake, it opens a second connection with config, and tries to occupy that backend.
+// proxy has replaced the process id of the handshake, it opens a second connection with config, and tries to occupy
+// that backend.
 func checkDedicatedBackend(ctx context.Context, connection *pgconn.PgConn, config *pgconn.Config) error {
 	processID, err := readProcessID(ctx, connection)
 	if err != nil || processID == connection.PID() {
@@ -41,7 +43,8 @@ func checkDedicatedBackend(ctx context.Context, connection *pgconn.PgConn, confi
 		if err := other.Exec(ctx, "ROLLBACK").Close(); err != nil {
 			return err
 		}
-		// A LIFO pool now assigns the backend that other has released. A round-robin pool may be detected only without this query.
+		// A LIFO pool now assigns the backend that other has released. A round-robin pool may be detected only without
+		// this query.
 		if index%2 == 1 {
 			if err := checkProcessID(ctx, connection, processID); err != nil {
 				return err

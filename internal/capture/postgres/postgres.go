@@ -41,9 +41,11 @@ type replicator struct {
 	// hasInterruptedRead is true from a transient failure in reading a copy's rows until a copy is saved. The cause may
 	// be tcp_user_timeout on a throttled connection, which would then end every attempt.
 	hasInterruptedRead bool
-	// hasContendedLeaves is true from a deadlock, or a rewrite between a copy's snapshot and its locks, until a copy is saved.
+	// hasContendedLeaves is true from a deadlock, or a rewrite between a copy's snapshot and its locks, until a copy is
+	// saved.
 	hasContendedLeaves bool
-	// hasContendedIndexes is true from a deadlock in spite of the early locks of hasContendedLeaves until a copy is saved.
+	// hasContendedIndexes is true from a deadlock in spite of the early locks of hasContendedLeaves until a copy is
+	// saved.
 	hasContendedIndexes bool
 }
 

@@ -53,7 +53,8 @@ func (p *publication) checkTable(table *sourceTable) error {
 	}
 	// PostgreSQL ignores the filters of partitions under publish_via_partition_root.
 	if table.root.hasPublicationFilter {
-		return table.Errorf("publication %q does not have all rows and columns of %s; remove its row filter or column list", p.name, table.root.quotedName)
+		return table.Errorf("publication %q does not have all rows and columns of %s; remove its row filter or column list",
+			p.name, table.root.quotedName)
 	}
 	if p.isViaPartitionRoot && table.root.isPartition {
 		return newError("publish partitions under their own names", "publish_via_partition_root = false")
@@ -67,7 +68,8 @@ func (p *publication) checkTable(table *sourceTable) error {
 	return nil
 }
 
-// publishTables creates the publication with the tables, or adds them. It fires event triggers, so s must not be used afterwards.
+// publishTables creates the publication with the tables, or adds them. It fires event triggers, so s must not be used
+// afterwards.
 func (s *source) publishTables(ctx context.Context, p *publication, tables []*sourceTable) error {
 	var names []string
 	for _, table := range tables {
@@ -87,7 +89,8 @@ func (s *source) publishTables(ctx context.Context, p *publication, tables []*so
 
 // enableRootOption sets publish_via_partition_root. It fires event triggers, so s must not be used afterwards.
 func (s *source) enableRootOption(ctx context.Context, p *publication) error {
-	return s.changePublication(ctx, "ALTER PUBLICATION "+quoteIdentifier(p.name)+" SET (publish_via_partition_root = true)")
+	statement := fmt.Sprintf("ALTER PUBLICATION %s SET (publish_via_partition_root = true)", quoteIdentifier(p.name))
+	return s.changePublication(ctx, statement)
 }
 
 func (s *source) changePublication(ctx context.Context, statement string) error {

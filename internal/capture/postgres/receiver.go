@@ -34,7 +34,8 @@ type batch struct {
 	// err follows the batch's content, and ends the stream.
 	err error
 
-	// converted is closed once events is complete. eventCounts has the length of events before each row, and after the last.
+	// converted is closed once events is complete. eventCounts has the length of events before each row, and after the
+	// last.
 	converted   chan struct{}
 	events      []*genpinv1.Event
 	eventCounts []int
@@ -102,7 +103,8 @@ type receiver struct {
 	// nextOrigin is set from a Relation message until the row that follows it.
 	nextOrigin *rowOrigin
 	// describedRoot is the last message if it describes a partitioned table. The next describes the partition that
-	// supplies its rows. A partition is described before its first row, and again after each change of its catalog rows.
+	// supplies its rows. A partition is described before its first row, and again after each change of its catalog
+	// rows.
 	describedRoot *pglogrepl.RelationMessage
 	// leafIdentities has the columns of the replica identity of each described leaf of a table, by its OID.
 	leafIdentities map[*tablePlan]map[uint32][]string
@@ -178,7 +180,8 @@ func (r *receiver) handleMessage(received *batch, data []byte) error {
 		r.describedRoot = nil
 		for _, oid := range message.RelationIDs {
 			if tableIndex := r.findFollowedTable(oid); tableIndex >= 0 && r.awaitedCommit == nil {
-				return &copyNeededError{table: r.plan.tables[tableIndex].sourceTable, cause: errors.New("the table was truncated")}
+				truncated := r.plan.tables[tableIndex].sourceTable
+				return &copyNeededError{table: truncated, cause: errors.New("the table was truncated")}
 			}
 		}
 	}
@@ -231,7 +234,8 @@ func (r *receiver) setRelation(root, leaf *pglogrepl.RelationMessage) {
 	identityColumns := listIdentityColumns(leaf)
 	r.leafIdentities[table][leaf.RelationID] = slices.Clone(identityColumns)
 	for _, other := range r.leafIdentities[table] {
-		identityColumns = slices.DeleteFunc(identityColumns, func(name string) bool { return !slices.Contains(other, name) })
+		isMissing := func(name string) bool { return !slices.Contains(other, name) }
+		identityColumns = slices.DeleteFunc(identityColumns, isMissing)
 	}
 	r.relations[root.RelationID] = newRelation(table, tableIndex, root, identityColumns)
 	r.nextOrigin = &rowOrigin{leafOID: leaf.RelationID, begin: r.begin}
@@ -254,7 +258,9 @@ func (r *receiver) addRow(received *batch, message []byte) error {
 		return &copyNeededError{table: changed.table.sourceTable, cause: changed.mismatch}
 	}
 	received.data = append(received.data, message...)
-	received.rows = append(received.rows, rowMessage{relation: changed, end: len(received.data), isBeforePlan: r.plan.isLaterThan(r.begin), origin: origin})
+	received.rows = append(received.rows, rowMessage{
+		relation: changed, end: len(received.data), isBeforePlan: r.plan.isLaterThan(r.begin), origin: origin,
+	})
 	return nil
 }
 

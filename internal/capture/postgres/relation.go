@@ -41,7 +41,9 @@ func listIdentityColumns(message *pglogrepl.RelationMessage) (names []string) {
 }
 
 // newRelation matches the columns of message by name.
-func newRelation(table *tablePlan, tableIndex int, message *pglogrepl.RelationMessage, identityColumns []string) *relation {
+func newRelation(
+	table *tablePlan, tableIndex int, message *pglogrepl.RelationMessage, identityColumns []string,
+) *relation {
 	r := &relation{table: table, tableIndex: tableIndex}
 	for _, column := range message.Columns {
 		index := table.findColumn(column.Name)
@@ -145,8 +147,9 @@ func (r *relation) decodeTuple(row []mapping.Value, data []byte) ([]byte, error)
 	return data, nil
 }
 
-// markUnavailableValues marks the columns of oldRow that the source does not report. It fails if newRow or the key digest needs one.
-// An old tuple has NULL for each column outside its leaf's replica identity, so any other value in it is reported.
+// markUnavailableValues marks the columns of oldRow that the source does not report. It fails if newRow or the key
+// digest needs one. An old tuple has NULL for each column outside its leaf's replica identity, so any other value in it
+// is reported.
 func (r *relation) markUnavailableValues(oldRow, newRow []mapping.Value, hasOldTuple bool) error {
 	if oldRow == nil {
 		return nil
@@ -159,8 +162,8 @@ func (r *relation) markUnavailableValues(oldRow, newRow []mapping.Value, hasOldT
 		if !isSent && !r.isIdentity[position] {
 			oldRow[index] = mapping.Value{State: mapping.Unavailable}
 			if slices.Contains(r.vectorIndexes, index) {
-				return fmt.Errorf("the slot has an update or delete without the previous value of column %q, which was not in the replica identity",
-					r.table.attributes[index].name)
+				return fmt.Errorf("the slot has an update or delete without the previous value of column %q, "+
+					"which was not in the replica identity", r.table.attributes[index].name)
 			}
 		}
 		if newRow != nil && newRow[index].State == mapping.Unavailable && oldRow[index].State == mapping.Unavailable {

@@ -14,9 +14,9 @@ import (
 // copyProgress is the resume position of a staged copy. The staged parts have the slot's changes before Position, and
 // every row before Cursor as it was there.
 //
-// A snapshot ends with its connection, so a later attempt takes a new one. It replays the slot up to that for all tables,
-// which puts or deletes every row that has changed or moved, and then reads the rows from Cursor on. What was staged
-// after the progress is either still right, or is overwritten by the replay.
+// A snapshot ends with its connection, so a later attempt takes a new one. It replays the slot up to that for all
+// tables, which puts or deletes every row that has changed or moved, and then reads the rows from Cursor on. What was
+// staged after the progress is either still right, or is overwritten by the replay.
 type copyProgress struct {
 	Position    pglogrepl.LSN `json:"position"`
 	ServerStart int64         `json:"server_start"`

@@ -53,7 +53,8 @@ func (w *silenceWatchdog) waitForSilence(ctx context.Context) bool {
 }
 
 // newBackendCheck returns a function that reports, through a new connection, whether the server of s has a process
-// with processID that is not waiting for its client. Without access to pg_stat_activity, it detects only a wait for a lock or a transaction.
+// with processID that is not waiting for its client. Without access to pg_stat_activity, it detects only a wait for a
+// lock or a transaction.
 func (s *source) newBackendCheck(processID uint32) func(context.Context) bool {
 	return func(ctx context.Context) (isWorking bool) {
 		ctx, cancel := context.WithTimeout(ctx, receiveTimeout)

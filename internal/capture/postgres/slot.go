@@ -53,13 +53,15 @@ func (s *source) dropSlot(ctx context.Context, name string, found *replicationSl
 		return nil
 	}
 	_, err := s.connection.Exec(ctx, `SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots
-		WHERE slot_name = $1 AND coalesce(confirmed_flush_lsn, '0/0') = $2::text::pg_lsn`, name, found.confirmedPosition.String())
+		WHERE slot_name = $1 AND coalesce(confirmed_flush_lsn, '0/0') = $2::text::pg_lsn`,
+		name, found.confirmedPosition.String())
 	return err
 }
 
 // copySlot creates the permanent slot name at the position of the slot originalName, on a replication connection.
 func copySlot(ctx context.Context, connection *pgconn.PgConn, originalName, name string) error {
-	statement := fmt.Sprintf("SELECT pg_copy_logical_replication_slot(%s, %s, false)", quoteLiteral(originalName), quoteLiteral(name))
+	statement := fmt.Sprintf("SELECT pg_copy_logical_replication_slot(%s, %s, false)",
+		quoteLiteral(originalName), quoteLiteral(name))
 	err := connection.Exec(ctx, statement).Close()
 	if hasCodePrefix(err, duplicateObjectCodes) {
 		return fmt.Errorf("%w: another instance has created replication slot %q", capture.ErrTransient, name)
@@ -91,8 +93,9 @@ func (s *source) advanceSlot(ctx context.Context, name string, position pglogrep
 	return err
 }
 
-// waitForStandbySlots returns once every slot of synchronized_standby_slots has reached position, or fails after standbyTimeout.
-// pg_replication_slot_advance would wait for them without a limit, and a statement_timeout would also end its read of a long WAL.
+// waitForStandbySlots returns once every slot of synchronized_standby_slots has reached position, or fails after
+// standbyTimeout. pg_replication_slot_advance would wait for them without a limit, and a statement_timeout would also
+// end its read of a long WAL.
 func (s *source) waitForStandbySlots(ctx context.Context, position pglogrepl.LSN) error {
 	for startTime := time.Now(); ; {
 		var laggingNames []string

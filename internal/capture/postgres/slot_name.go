@@ -40,7 +40,8 @@ func (a *attempt) fetchSlotName(ctx context.Context) error {
 		return fmt.Errorf("connect to the genpin cluster: %w", err)
 	}
 	if historyID == 0 {
-		return fmt.Errorf("%w: the outbox runs an earlier release; capture starts once it is upgraded", capture.ErrTransient)
+		return fmt.Errorf("%w: the outbox runs an earlier release; capture starts once it is upgraded",
+			capture.ErrTransient)
 	}
 	a.slotName = FormatSlotName(a.Mapping.Name, historyID)
 	return nil
@@ -51,7 +52,8 @@ func (a *attempt) fetchSlotName(ctx context.Context) error {
 func (a *attempt) reportUnusedSlots(ctx context.Context) (report string, err error) {
 	var names []string
 	err = a.source.connection.QueryRow(ctx, `SELECT ARRAY(SELECT slot_name::text FROM pg_replication_slots
-		WHERE NOT active AND database = current_database() AND slot_name <> $1 AND (slot_name = $2 OR slot_name ~ $3) ORDER BY 1)`,
+		WHERE NOT active AND database = current_database() AND slot_name <> $1
+			AND (slot_name = $2 OR slot_name ~ $3) ORDER BY 1)`,
 		a.slotName, a.Mapping.Name, "^"+formatSlotPrefix(a.Mapping.Name)+"_[0-9a-f]{16}$").Scan(&names)
 	for _, name := range names {
 		report = fmt.Sprintf("an unused replication slot retains WAL, as after a restore of the cluster; "+

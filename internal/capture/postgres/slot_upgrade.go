@@ -33,7 +33,8 @@ func (a *attempt) upgradeSlot(ctx context.Context) error {
 // after they had saved its position.
 func (s *source) ownsUnsuffixedSlot(slot *replicationSlot, saved checkpoint) bool {
 	isSameDatabase := saved.Database == s.database || saved.Database == databaseID{SystemID: s.database.SystemID}
-	return isSameDatabase && !slot.isForeign && slot.confirmedPosition <= max(saved.HighestPosition, saved.History.EndPosition)
+	maxPosition := max(saved.HighestPosition, saved.History.EndPosition)
+	return isSameDatabase && !slot.isForeign && slot.confirmedPosition <= maxPosition
 }
 
 func (a *attempt) copyUnsuffixedSlot(ctx context.Context) error {

@@ -62,7 +62,8 @@ func (t *temporarySlot) copyToPermanentSlot(ctx context.Context, name string, se
 	return enableSlotFailover(ctx, t.connection, name, serverVersion)
 }
 
-// beginSnapshot creates slot, and starts a transaction on a.source with its snapshot. It tries to lock contendedLeaves first.
+// beginSnapshot creates slot, and starts a transaction on a.source with its snapshot. It tries to lock contendedLeaves
+// first.
 func (a *attempt) beginSnapshot(ctx context.Context, slot *temporarySlot, contendedLeaves []*member) (_ snapshot, err error) {
 	s, monitor := a.source, a.source
 	if len(contendedLeaves) == 0 {
@@ -117,8 +118,8 @@ func (s *source) waitForVisibleTransactions(ctx context.Context, runningIDs []st
 	}
 }
 
-// importSnapshot begins a transaction, unless s is in one. It applies sessionSettings again, because a transaction pooler
-// that has passed checkDedicatedBackend by chance may assign another backend.
+// importSnapshot begins a transaction, unless s is in one. It applies sessionSettings again, because a transaction
+// pooler that has passed checkDedicatedBackend by chance may assign another backend.
 func (s *source) importSnapshot(ctx context.Context, imported snapshot) error {
 	statements := "SET TRANSACTION SNAPSHOT " + quoteLiteral(imported.name) + "; " + newSetConfigStatement(true)
 	if s.connection.PgConn().TxStatus() == 'I' {

@@ -28,7 +28,8 @@ const (
 	// generatedColumnsVersion is the first that replicates stored generated columns.
 	generatedColumnsVersion = 180000
 	connectTimeout          = 10 * time.Second
-	// senderTimeout is the default wal_sender_timeout of capture's connections. The server sends a message within half of it.
+	// senderTimeout is the default wal_sender_timeout of capture's connections. The server sends a message within half
+	// of it.
 	senderTimeout   = time.Minute
 	receiveTimeout  = 2 * senderTimeout
 	readBufferBytes = 256 << 10
@@ -122,7 +123,8 @@ func prepareSession(ctx context.Context, connection *pgconn.PgConn) error {
 	return connection.Exec(ctx, "RESET SESSION AUTHORIZATION; RESET ROLE; RESET ALL; "+newSetConfigStatement(false)).Close()
 }
 
-// newSetConfigStatement returns a statement that applies sessionSettings, until the end of the transaction if isLocal is true.
+// newSetConfigStatement returns a statement that applies sessionSettings, until the end of the transaction if isLocal
+// is true.
 func newSetConfigStatement(isLocal bool) string {
 	var calls []string
 	for name, value := range sessionSettings {
@@ -193,7 +195,8 @@ func connectSource(ctx context.Context, config sourceConfig) (*source, error) {
 				+ current_setting('max_worker_processes')::int + current_setting('max_wal_senders')::int
 				+ coalesce(current_setting('autovacuum_worker_slots', true), current_setting('autovacuum_max_workers'))::int)
 		FROM pg_control_system()`).
-		Scan(&s.serverVersion, &walLevel, &s.processID, &s.database.SystemID, &s.database.OID, &s.serverStart, &s.lockCapacity)
+		Scan(&s.serverVersion, &walLevel, &s.processID, &s.database.SystemID, &s.database.OID,
+			&s.serverStart, &s.lockCapacity)
 	if err == nil {
 		err = checkServerSettings(s.serverVersion, walLevel)
 	}

@@ -115,7 +115,8 @@ func (a *attempt) startReplication(ctx context.Context, connection *pgconn.PgCon
 	}
 	name := quoteIdentifier(a.slotName)
 	options := pglogrepl.StartReplicationOptions{
-		Mode: pglogrepl.LogicalReplication, PluginArgs: []string{"proto_version '1'", "publication_names " + quoteLiteral(quoteIdentifier(a.Mapping.Name))},
+		Mode:       pglogrepl.LogicalReplication,
+		PluginArgs: []string{"proto_version '1'", "publication_names " + quoteLiteral(quoteIdentifier(a.Mapping.Name))},
 	}
 	if err := pglogrepl.StartReplication(ctx, connection, name, start, options); err != nil {
 		return nil, fmt.Errorf("read replication slot %s: %w", name, err)
@@ -140,8 +141,8 @@ func (a *attempt) startReplication(ctx context.Context, connection *pgconn.PgCon
 	return &history, nil
 }
 
-// sendStatusUpdates runs beside the receiver, so the server hears from capture while the outbox holds the receiver back.
-// It fails when monitor does, as in a shutdown of the server.
+// sendStatusUpdates runs beside the receiver, so the server hears from capture while the outbox holds the receiver
+// back. It fails when monitor does, as in a shutdown of the server.
 func (a *attempt) sendStatusUpdates(ctx context.Context, connection *pgconn.PgConn, monitor *source) error {
 	for {
 		// The position is read first, so it confirms no commit that began to wait for capture after the check.

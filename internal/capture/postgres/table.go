@@ -135,7 +135,8 @@ func (s *source) describeMembers(ctx context.Context, table *sourceTable, p *pub
 		SELECT c.oid, nspname, relname, relkind::text, relpersistence = 'p', relispartition, relhassubclass AND relkind = 'r',
 			row_security_active(c.oid), reltoastrelid <> 0, relfilenode,
 			c.xmin::text, n.xmin::text, coalesce((SELECT xmin::text FROM pg_type WHERE oid = reltype), ''), parent_row_version,
-			ARRAY(SELECT xmin::text::bigint * CASE WHEN NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND $4) THEN 1 ELSE -1 END
+			ARRAY(SELECT xmin::text::bigint
+					* CASE WHEN NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND $4) THEN 1 ELSE -1 END
 				FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND parent_row_version = '' ORDER BY attnum),
 			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND NOT attisdropped
 				AND (relreplident = 'f' OR EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND attnum = ANY (indkey[:indnkeyatts - 1])
@@ -292,8 +293,8 @@ func (t *sourceTable) isInAnyIdentity(column string) bool {
 	return slices.ContainsFunc(listLeaves(t.members), func(leaf *member) bool { return slices.Contains(leaf.identityColumns, column) })
 }
 
-// assumesDocument reports whether every old row of the slot counts as having had a document, since it may lack its value
-// of vectorColumn. A new partition has the default replica identity, whatever the others have.
+// assumesDocument reports whether every old row of the slot counts as having had a document, since it may lack its
+// value of vectorColumn. A new partition has the default replica identity, whatever the others have.
 func (t *sourceTable) assumesDocument(vectorColumn string) bool {
 	mayLackValue := t.root.kind == partitionedKind || !slices.Contains(t.root.identityColumns, vectorColumn)
 	return mayLackValue && !t.mayLackDocument(vectorColumn)

@@ -15,7 +15,8 @@ import (
 // maxCasedCodePoint ends the last plane of Unicode that has letters with a case.
 const maxCasedCodePoint = 0x1ffff
 
-// resolveTypes sets the Type and TypeName of each column from the type at the same index, looking through domains and arrays.
+// resolveTypes sets the Type and TypeName of each column from the type at the same index, looking through domains and
+// arrays.
 func (s *source) resolveTypes(ctx context.Context, columns []mapping.Column, typeOIDs []uint32) error {
 	var (
 		index     int
@@ -23,7 +24,8 @@ func (s *source) resolveTypes(ctx context.Context, columns []mapping.Column, typ
 		isArray   bool
 		delimiter byte
 	)
-	// The elements of an array of arrays, which a domain allows, or of one with another delimiter than a comma are opaque.
+	// The elements of an array of arrays, which a domain allows, or of one with another delimiter than a comma are
+	// opaque.
 	rows, _ := s.connection.Query(ctx, `WITH RECURSIVE chain (index, type, depth) AS (
 			SELECT ordinality - 1, type, 0 FROM unnest($1::oid[]) WITH ORDINALITY input (type)
 			UNION ALL
@@ -74,7 +76,8 @@ func (s *source) describeCaselessType(ctx context.Context) (*mapping.Type, error
 		return &mapping.Type{Kind: mapping.Opaque}, nil
 	}
 	// Lithuanian changes an accent that follows "I". chr() cannot list the characters of an EUC encoding, so only its
-	// fullwidth "A" is tested, and its other capital letters count as irregular. The codes from 55296 to 57343 are surrogates.
+	// fullwidth "A" is tested, and its other capital letters count as irregular. The codes from 55296 to 57343 are
+	// surrogates.
 	rows, _ := s.connection.Query(ctx, `WITH letters (letter) AS (
 			SELECT chr(CASE WHEN code NOT BETWEEN 55296 AND 57343 THEN code END)
 			FROM generate_series(128, CASE WHEN getdatabaseencoding() = 'UTF8' THEN $1::int WHEN getdatabaseencoding() NOT LIKE 'EUC%' THEN 255 END) code

@@ -18,8 +18,8 @@ type tableVersion struct {
 	Definition uint64 `json:"definition"`
 	// Publication covers the publication and the table's entry in it.
 	Publication uint64 `json:"publication"`
-	// Columns covers the catalog rows of the used columns, and Storage the root's file. A rewrite that can change values
-	// alters both. SET DEFAULT or VACUUM FULL alters only one.
+	// Columns covers the catalog rows of the used columns, and Storage the root's file. A rewrite that can change
+	// values alters both. SET DEFAULT or VACUUM FULL alters only one.
 	Columns uint64 `json:"columns"`
 	Storage uint64 `json:"storage"`
 	// ColumnRows is nil in a checkpoint of format 2, whose Storage matches no table.
@@ -62,7 +62,8 @@ func (t *sourceTable) getVersion(p *publication) tableVersion {
 	}
 	for _, use := range t.binding.ListColumnUses() {
 		definition = append(definition, t.findUniqueKey(use.IDColumns))
-		// Without the previous vector, the slot's rows count as having had a document, so the column must never have allowed NULL.
+		// Without the previous vector, the slot's rows count as having had a document, so the column must never have
+		// allowed NULL.
 		if use.VectorColumn != "" && t.assumesDocument(use.VectorColumn) {
 			definition = append(definition, t.attributes[t.findColumn(use.VectorColumn)].rowVersion)
 		}
@@ -140,7 +141,8 @@ func (t *sourceTable) findCopyCause(saved, current tableVersion) string {
 		return "the table was replaced, or its mapping, mapped columns or unique key changed"
 	case saved.Publication != current.Publication:
 		return "the publication changed"
-	case t.isPublishedViaRoot && saved.Names != current.Names && !current.ColumnRows.hasUnchangedColumn(saved.ColumnRows):
+	case t.isPublishedViaRoot && saved.Names != current.Names &&
+		!current.ColumnRows.hasUnchangedColumn(saved.ColumnRows):
 		// ATTACH PARTITION updates the catalog rows of the table and of all its columns.
 		return "the table may have been a partition, whose rows the slot sends under another table's name"
 	case saved.Columns != current.Columns && saved.Storage != current.Storage:

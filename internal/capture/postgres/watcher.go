@@ -191,7 +191,8 @@ func (w *watcher) probeSource(ctx context.Context, watched watchedObjects) (resu
 	batch := &pgx.Batch{}
 	needsLocks := len(watched.partitionedNames) > 0
 	if needsLocks {
-		// Every partition that exists at the position then still exists for the digest. Waiting could deadlock with DDL.
+		// Every partition that exists at the position then still exists for the digest. Waiting could deadlock with
+		// DDL.
 		batch.Queue("BEGIN")
 		batch.Queue("LOCK TABLE " + strings.Join(watched.partitionedNames, ", ") + " IN ACCESS SHARE MODE NOWAIT")
 	}
@@ -222,13 +223,15 @@ func (w *watcher) probeSource(ctx context.Context, watched watchedObjects) (resu
 	if result.digest == w.digest {
 		return result, true, nil
 	}
-	// Versions return to earlier values only if a member comes and goes. Otherwise a later snapshot can vouch for that of the digest.
+	// Versions return to earlier values only if a member comes and goes. Otherwise a later snapshot can vouch for that
+	// of the digest.
 	current, err := w.source.readCatalog(ctx, w.file)
 	if err != nil && isTransient(err) {
 		return nil, false, err
 	}
 	// The next attempt reports any other error.
-	if err != nil || current.check() != nil || !slices.EqualFunc(current.versions, w.expected.versions, tableVersion.isEqual) {
+	if err != nil || current.check() != nil ||
+		!slices.EqualFunc(current.versions, w.expected.versions, tableVersion.isEqual) {
 		return result, false, nil
 	}
 	w.digest = result.digest
