@@ -47,6 +47,18 @@ one would have been smaller, but fails for every `DROP COLUMN` before a mapped c
 names really can have other columns (`TestRowWhoseColumnsMayHaveOtherNamesCausesACopy`); then only a row from that interval causes a
 copy. `TestAlteredColumnIsNeverConfusedWithAnother` checks the rule against 50,000 random histories.
 
+## The stream stays open
+
+Any change of the catalog used to end the attempt. A new walsender reads the WAL again from `restart_lsn`, which the source's oldest
+running transaction holds back, so beside a long one a `GRANT` could cost as much lag as a copy (reasoned, not measured). The publisher
+now switches plans between two commits, and the checks of a Relation message moved from the receiver, which reads ahead, to the writer.
+The first version compared the new catalog only with the saved one. That misses a new partition whose rows the writer already holds, and
+which is then dropped, so it is also compared with the previous plan. A new enum value and a changed type modifier still open a new stream.
+
+With 1,000 commits/s, default reads and no long transaction, on a shared machine, in one run each with and without partitions: staleness
+peaked at 0.57 s without DDL, at 0.61 s through migrations and new partitions (0.72 s with a new stream for each), and at 3.1 s through a
+failover with 2 s without a primary. No read failed, and nothing was copied.
+
 ## Locks during an outage of genpin (K472)
 
 The listing of the cluster's items, which waits for every shard, now precedes the snapshot. If the snapshot then needs other tables,

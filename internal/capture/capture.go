@@ -192,6 +192,10 @@ func (r *runner) reportFailure(ctx context.Context, cause error) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, flushTimeout)
 	defer cancel()
+	// A producer whose transaction was refused sends nothing more. The flush saves what preceded any other cause.
+	if r.writer.Flush(ctx) != nil && r.writer.replaceProducer(ctx) != nil {
+		return cause
+	}
 	// Both calls fail if a successor has fenced this capture.
 	if r.writer.reportStatus(ctx, "stopped: "+cause.Error()) != nil || r.writer.Reset(ctx) != nil {
 		return cause

@@ -82,12 +82,17 @@ func (w *Writer) Reset(ctx context.Context, options ...client.ProducerOption) er
 		return err
 	}
 	if w.isStaging {
-		// An unconditional request would fence another capture that has started since the last acknowledgement.
-		options = append(options, func(request *genpinv1.OpenStreamRequest) { request.PreviousRequestId = w.requestID })
-		return w.openProducer(ctx, w.producer.GetResumeState().Stream, rand.Uint64(), options...)
+		return w.replaceProducer(ctx, options...)
 	}
 	w.clearEvents()
 	return nil
+}
+
+// replaceProducer starts the stream's next epoch, also after the outbox has refused a transaction. It fails, and fences
+// nobody, if another capture has opened the stream since.
+func (w *Writer) replaceProducer(ctx context.Context, options ...client.ProducerOption) error {
+	options = append(options, func(request *genpinv1.OpenStreamRequest) { request.PreviousRequestId = w.requestID })
+	return w.openProducer(ctx, w.producer.GetResumeState().Stream, rand.Uint64(), options...)
 }
 
 // reopenAfterExpiry replaces a fenced producer. It succeeds only if the outbox has discarded idle staged parts, and

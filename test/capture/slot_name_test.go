@@ -36,7 +36,9 @@ func TestClustersWithOneCaptureNameHaveSeparateSlots(t *testing.T) {
 	other := &fixture{t: t, server: c.server}
 	other.startCluster(fixtureOptions{})
 	otherCapture := other.startCapture(scoresMapping)
-	otherCapture.waitUntilFresh()
+	other.waitUntil("the other capture follows its slot", func() bool {
+		return strings.Contains(other.log.String(), "following the source")
+	})
 	assert.NotContains(t, other.log.String(), "unused replication slot")
 	otherCapture.stop()
 

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"net"
+	"net/url"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,7 +75,8 @@ func TestServerTimesOutTheConnectionsOfALostHost(t *testing.T) {
 }
 
 func TestLockWaitSurvivesWithoutAccessToTheActivityView(t *testing.T) {
-	config, err := parseSourceURL(postgrestest.Start(t).URL)
+	sourceURL := parseServerURL(t, postgrestest.Start(t))
+	config, err := parseSourceURL(sourceURL.String())
 	require.NoError(t, err)
 	ctx := t.Context()
 	holder, err := connectSource(ctx, config)
@@ -82,8 +84,9 @@ func TestLockWaitSurvivesWithoutAccessToTheActivityView(t *testing.T) {
 	defer holder.connection.Close(ctx)
 	_, err = holder.connection.Exec(ctx, "REVOKE SELECT ON pg_stat_activity FROM PUBLIC; CREATE USER reader PASSWORD 'secret'; SELECT pg_advisory_lock(1)")
 	require.NoError(t, err)
-	config.ConnConfig = config.Copy()
-	config.User, config.Password = "reader", "secret"
+	sourceURL.User = url.UserPassword("reader", "secret")
+	config, err = parseSourceURL(sourceURL.String())
+	require.NoError(t, err)
 	s, err := connectSource(ctx, config)
 	require.NoError(t, err)
 	defer s.connection.Close(ctx)
