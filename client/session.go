@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/token"
@@ -142,7 +144,7 @@ func (s *Snapshot) GetExpiry() time.Time {
 // An error ends the sequence.
 func (s *Snapshot) Walk(ctx context.Context, query *genpinv1.WalkQuery) iter.Seq2[*genpinv1.WalkStep, error] {
 	return func(yield func(*genpinv1.WalkStep, error) bool) {
-		page := &genpinv1.WalkQuery{StartNodeId: query.StartNodeId, EdgeTypes: query.EdgeTypes, PageSize: query.PageSize, PageToken: query.PageToken}
+		page := proto.CloneOf(query)
 		for {
 			response, err := s.GetContext(ctx, &genpinv1.GetContextRequest{Walk: page})
 			if err != nil {

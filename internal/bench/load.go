@@ -93,7 +93,7 @@ func (r *run) appendInitialData(ctx context.Context, stallTimer *time.Timer) err
 						writes = r.dataset.AppendInitialCustomer(writes, uint32(i-p.DocumentCount))
 					}
 				}
-				if err := producer.Submit(ctx, r.dataset.BuildEvents(writes), nil, nil); err != nil {
+				if err := producer.Submit(ctx, r.dataset.BuildInitialEvents(writes), nil, nil); err != nil {
 					return err
 				}
 				stallTimer.Reset(loadStallTimeout)

@@ -226,6 +226,7 @@ func (r *reader) drawRead(random *source.Random, now time.Duration) (Read, *sess
 	mix := &r.run.options.Profile.ReadMix
 	read := Read{Query: r.run.dataset.DrawQuery(random), Timeout: mix.Timeout}
 	read.Query.OmitText = mix.OmitText
+	read.Query.HasKey = mix.KeyShare > 0 && random.Float64() < mix.KeyShare
 	read.Query.HasPredicates = mix.PredicateShare > 0 && random.Float64() < mix.PredicateShare
 	switch uniform, detail := random.Float64(), random.Float64(); {
 	case uniform < mix.LeaseShare:

@@ -36,6 +36,7 @@ type readFlags struct {
 	vector               string
 	filters, walkFilters []string
 	predicates           predicateFlags
+	entities             entityFlags
 	sessionToken         string
 	leaseToken           string
 	maxStaleness         time.Duration
@@ -82,11 +83,14 @@ func newReadCommand() *cobra.Command {
 	flags.StringArrayVar(&options.filters, "filter", nil, "NAME=VALUE: a label that documents must have; repeat a NAME to allow several values")
 	flags.StringArrayVar(&options.walkFilters, "filter-from-walk", nil, "NAME=HOP:PROPERTY: allow the values of that property of the nodes at that hop")
 	options.predicates.addFlags(flags)
+	options.entities.addFlags(flags)
 	flags.BoolVar(&options.documents.OmitText, "omit-text", false, "read documents without their text")
 	flags.StringVar(&options.sessionToken, "session", "", "read at least the generation of this session token")
 	flags.StringVar(&options.leaseToken, "lease", "", "read exactly the generation of this lease token")
 	flags.DurationVar(&options.maxStaleness, "max-staleness", 0, "accept an older generation, and fail if none is this fresh")
-	command.MarkFlagsMutuallyExclusive("groups", "omit-features")
+	for _, name := range []string{"groups", "features-of", "features-at-hop"} {
+		command.MarkFlagsMutuallyExclusive(name, "omit-features")
+	}
 	return command
 }
 
@@ -102,11 +106,14 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 	if command.Flags().Changed("max-staleness") {
 		fromFlags.MaxStaleness = durationpb.New(f.maxStaleness)
 	}
-	if f.features.EntityId = id; !f.omitsFeatures && f.features.SizeVT() > 0 {
+	if err := f.entities.completeFeatureQuery(&f.features, id); err != nil {
+		return nil, err
+	}
+	if !f.omitsFeatures && f.features.SizeVT() > 0 {
 		fromFlags.Features = &f.features
 	}
 	if f.walk.SizeVT() > 0 || f.omitsFeatures {
-		f.walk.StartNodeId = cmp.Or(f.walk.StartNodeId, id)
+		f.entities.completeWalkQuery(&f.walk, id)
 		fromFlags.Walk = &f.walk
 	}
 	if f.documents.SizeVT() > 0 {
@@ -167,16 +174,14 @@ func (f *readFlags) completeDocumentQuery() error {
 func writeContext(writer io.Writer, request *genpinv1.GetContextRequest, response *genpinv1.GetContextResponse) {
 	fmt.Fprintf(writer, "generation %d, staleness %s\n", response.Generation, formatDuration(response.Staleness))
 	writeBlocker(writer, response.PublicationBlocker)
+	writeKeys(writer, response.Keys)
 	if request.Features != nil {
-		writeHeading(writer, "features of "+quoteIfUnsafe(request.Features.EntityId), len(response.Features))
-	}
-	for _, group := range response.Features {
-		fmt.Fprintf(writer, "  %s\t%s\n", group.Name, formatFields(group.Values))
+		writeFeatures(writer, request.Features, response.Features)
 	}
 	if start := response.Walk.GetStart(); start != nil {
 		fmt.Fprintf(writer, "\nwalk\n  %s\t%s\n", start.Id, formatNode(start))
 	} else if request.Walk != nil {
-		fmt.Fprintf(writer, "\nwalk: node %s does not exist\n", quoteIfUnsafe(request.Walk.StartNodeId))
+		fmt.Fprintf(writer, "\nwalk: node %s does not exist\n", quoteIfUnsafe(cmp.Or(request.Walk.StartNodeId, "of the key")))
 	}
 	for _, step := range response.Walk.GetSteps() {
 		edge := strings.TrimSpace(quoteIfUnsafe(request.Walk.EdgeTypes[step.Hop-1]) + " " + formatFields(step.EdgeProperties))

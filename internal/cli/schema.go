@@ -101,6 +101,11 @@ func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
 	}
 	writeTable(writer, "LABEL", rows)
 	rows = nil
+	for _, key := range schema.UniqueKeys {
+		rows = append(rows, key.Name)
+	}
+	writeTable(writer, "UNIQUE KEY", rows)
+	rows = nil
 	for _, restriction := range schema.FilterRestrictions {
 		if restriction.EndGeneration == 0 {
 			rows = append(rows, strings.Join(restriction.Labels, ", ")+"\t"+strings.Join(restriction.Properties, ", ")+"\t"+restriction.Stream)

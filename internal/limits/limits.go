@@ -82,8 +82,10 @@ const (
 
 // Reads.
 const (
-	DefaultK            = 20
-	MaxK                = 1000
+	DefaultK = 20
+	MaxK     = 1000
+	// MaxEntities bounds the entities whose features one read returns.
+	MaxEntities         = 100
 	MaxFilters          = 32
 	MaxFilterValues     = 65536
 	MaxComparisons      = 64 // of one predicate

@@ -179,6 +179,7 @@ func (l *itemLister) sendItems() error {
 // decodeItem is the inverse of the table in the comment on Mutation.
 func decodeItem(store genpinv1.Store, version storekit.Version) (*genpinv1.Item, error) {
 	item := &genpinv1.Item{Id: string(version.Key), ValueHash: schema.HashValue(store, version.Subkey, version.Value)}
+	keyName, isKey := schema.CutKeySubkey(version.Subkey)
 	switch {
 	case storekit.IsMark(version.Value):
 		mark, err := schema.DecodeMark(version.Value)
@@ -189,6 +190,13 @@ func decodeItem(store genpinv1.Store, version storekit.Version) (*genpinv1.Item,
 		return mark.Item, nil
 	case store == genpinv1.Store_STORE_FEATURE:
 		item.Group = string(version.Subkey)
+	case store == genpinv1.Store_STORE_GRAPH && isKey:
+		entityID, err := schema.DecodeKeyEntity(version.Value)
+		if err != nil {
+			return nil, err
+		}
+		item.KeyName = keyName
+		item.TargetId = entityID
 	case store == genpinv1.Store_STORE_GRAPH && len(version.Subkey) > 0:
 		item.EdgeType, item.TargetId, _ = strings.Cut(string(version.Subkey), "\x00")
 	case store == genpinv1.Store_STORE_GRAPH:

@@ -69,6 +69,13 @@ func (c *Converter) Convert(index *Index, event *genpinv1.Event) (genpinv1.Store
 		edge := change.DeleteEdge
 		store, prefix, keyField, key, isDelete = genpinv1.Store_STORE_GRAPH, "delete_edge.", "source_id", edge.GetSourceId(), true
 		err = c.encodeEdgeSubkey(edge.GetType(), edge.GetTargetId())
+	case *genpinv1.Event_PutKey:
+		store, prefix, keyField, key = genpinv1.Store_STORE_GRAPH, "put_key.", "value", change.PutKey.GetValue()
+		err = c.encodeKey(index, change.PutKey)
+	case *genpinv1.Event_DeleteKey:
+		store, prefix, keyField, key = genpinv1.Store_STORE_GRAPH, "delete_key.", "value", change.DeleteKey.GetValue()
+		isDelete = true
+		err = c.encodeKeySubkey(index, "name", change.DeleteKey.GetName())
 	case *genpinv1.Event_PutDocument:
 		store, prefix, key = genpinv1.Store_STORE_DOCUMENT, "put_document.", change.PutDocument.GetId()
 		err = c.encodeDocument(index, change.PutDocument)

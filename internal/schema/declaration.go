@@ -15,10 +15,10 @@ import (
 // maxListedNames bounds the declared names that an error lists.
 const maxListedNames = 20
 
-// declaration is a declared edge type or label.
+// declaration is a declared edge type, label or unique key.
 type declaration interface{ GetName() string }
 
-// declaredNames is the set of the declared edge types, or of the declared labels. If it is empty, it accepts any name.
+// declaredNames is the set of the declarations of one kind. If it is empty, it accepts any name.
 type declaredNames map[string]struct{}
 
 func newDeclaredNames[Declaration declaration](declarations []Declaration) declaredNames {
@@ -53,16 +53,21 @@ func (x *Index) CheckLabel(field, name string) *apierror.Error {
 
 // CheckFormat refuses an addition that a cluster of formatVersion cannot represent.
 func CheckFormat(addition *genpinv1.Schema, formatVersion uint32) error {
-	if len(addition.GetEdgeTypes()) > 0 || len(addition.GetLabels()) > 0 {
-		return format.Require(formatVersion, format.V4, "declaring edge_types or labels")
+	if len(addition.GetEdgeTypes()) > 0 || len(addition.GetLabels()) > 0 || len(addition.GetUniqueKeys()) > 0 {
+		return format.Require(formatVersion, format.V4, "declaring edge_types, labels or unique_keys")
 	}
 	return nil
 }
 
-// extendDeclarations adds the edge types and labels of addition that schema lacks.
+// extendDeclarations adds the edge types, labels and unique keys of addition that schema lacks.
 func extendDeclarations(schema, addition *genpinv1.Schema) (err *apierror.Error) {
 	schema.EdgeTypes, err = appendMissing("edge_types", schema.EdgeTypes, addition.GetEdgeTypes(),
 		func(name string) *genpinv1.EdgeTypeSchema { return &genpinv1.EdgeTypeSchema{Name: name} })
+	if err != nil {
+		return err
+	}
+	schema.UniqueKeys, err = appendMissing("unique_keys", schema.UniqueKeys, addition.GetUniqueKeys(),
+		func(name string) *genpinv1.UniqueKeySchema { return &genpinv1.UniqueKeySchema{Name: name} })
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,9 @@ func Stamp(previous, changed *genpinv1.Schema, generation uint64) {
 	for _, label := range changed.Labels[len(previous.GetLabels()):] {
 		label.FirstGeneration = generation
 	}
+	for _, key := range changed.UniqueKeys[len(previous.GetUniqueKeys()):] {
+		key.FirstGeneration = generation
+	}
 }
 
 // Project returns the schema of generation, given newest, the schema of a descendant of generation or of generation
@@ -81,6 +84,7 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 		projected.Documents = nil
 	}
 	projected.EdgeTypes = removeLater(projected.EdgeTypes, generation)
+	projected.UniqueKeys = removeLater(projected.UniqueKeys, generation)
 	projected.Labels = removeLater(projected.Labels, generation)
 	return projected
 }

@@ -46,6 +46,13 @@ func (c *Converter) encodeMarkedSubkey(
 		identity.Group = item.GetGroup()
 		c.mutation.Subkey = append(c.mutation.Subkey, identity.Group...)
 		_, err = index.CheckGroup("item.group", identity.Group)
+	case store == genpinv1.Store_STORE_GRAPH && item.GetKeyName() != "":
+		identity.KeyName = item.KeyName
+		identity.TargetId = item.TargetId
+		err = c.encodeKeySubkey(index, "item.key_name", item.KeyName)
+		if err == nil && item.TargetId != "" {
+			err = CheckID("item.target_id", item.TargetId)
+		}
 	case store == genpinv1.Store_STORE_GRAPH && isEdge:
 		identity.EdgeType = item.EdgeType
 		identity.TargetId = item.TargetId
@@ -58,7 +65,8 @@ func (c *Converter) encodeMarkedSubkey(
 		err = apierror.NewInvalidField("store", store, "expected STORE_FEATURE, STORE_GRAPH or STORE_DOCUMENT")
 	}
 	hasOtherFields := identity.Group != item.GetGroup() || identity.NodeType != item.GetNodeType() ||
-		identity.EdgeType != item.GetEdgeType() || identity.TargetId != item.GetTargetId()
+		identity.EdgeType != item.GetEdgeType() || identity.TargetId != item.GetTargetId() ||
+		identity.KeyName != item.GetKeyName()
 	if err == nil && hasOtherFields {
 		err = apierror.NewInvalidField("item", item, "expected only the fields that identify %s", DescribeItem(identity))
 	}
@@ -89,6 +97,8 @@ func DescribeItem(item *genpinv1.Item) string {
 	switch {
 	case item.GetGroup() != "":
 		return fmt.Sprintf("feature group %q of entity %q", item.Group, item.Id)
+	case item.GetKeyName() != "":
+		return fmt.Sprintf("value %q of unique key %q", item.Id, item.KeyName)
 	case item.GetEdgeType() != "":
 		return fmt.Sprintf("edge %q from %q to %q", item.EdgeType, item.Id, item.TargetId)
 	case item.GetNodeType() != "":

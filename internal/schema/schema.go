@@ -22,10 +22,11 @@ type Index struct {
 	// Generation is GetGeneration of Schema.
 	Generation uint64
 	// HasDrops is set if a group or a column has been dropped.
-	HasDrops  bool
-	groups    map[string]*Group
-	edgeTypes declaredNames
-	labels    declaredNames
+	HasDrops   bool
+	groups     map[string]*Group
+	edgeTypes  declaredNames
+	labels     declaredNames
+	uniqueKeys declaredNames
 }
 
 // Group is one feature group of an Index.
@@ -46,6 +47,7 @@ func NewIndex(schema *genpinv1.Schema) *Index {
 		groups:     make(map[string]*Group, len(schema.FeatureGroups)),
 		edgeTypes:  newDeclaredNames(schema.EdgeTypes),
 		labels:     newDeclaredNames(schema.Labels),
+		uniqueKeys: newDeclaredNames(schema.UniqueKeys),
 	}
 	for _, group := range schema.FeatureGroups {
 		indexed := &Group{FeatureGroupSchema: group, columnIndexes: make(map[string]int, len(group.Columns))}

@@ -13,6 +13,8 @@ type ReadSet struct {
 	Features  *genpinv1.FeatureQuery
 	Walk      *genpinv1.WalkQuery
 	Documents *genpinv1.DocumentQuery
+	// UniqueKeys are the names of the keys that the queries use.
+	UniqueKeys []string
 }
 
 // Overlaps reports whether the read uses data of writeSet.
@@ -33,6 +35,9 @@ func (r *ReadSet) findOverlappingField(writeSet *genpinv1.WriteSet) string {
 	}
 	if r.Documents != nil && writeSet.Documents {
 		return "documents"
+	}
+	if containsAnyName(writeSet.UniqueKeys, r.UniqueKeys) {
+		return "unique key"
 	}
 	return ""
 }

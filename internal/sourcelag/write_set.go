@@ -19,6 +19,7 @@ func NormalizeWriteSet(declared *genpinv1.WriteSet) *genpinv1.WriteSet {
 	writeSet := &genpinv1.WriteSet{
 		FeatureGroups: slices.Compact(slices.Sorted(slices.Values(declared.FeatureGroups))),
 		EdgeTypes:     slices.Compact(slices.Sorted(slices.Values(declared.EdgeTypes))),
+		UniqueKeys:    slices.Compact(slices.Sorted(slices.Values(declared.UniqueKeys))),
 		Nodes:         declared.Nodes,
 		Documents:     declared.Documents,
 	}
@@ -53,8 +54,15 @@ func addEvent(writeSet *genpinv1.WriteSet, event *genpinv1.Event) *genpinv1.Writ
 		return addItem(writeSet, genpinv1.Store_STORE_GRAPH, change.DeleteEdge.GetType())
 	case *genpinv1.Event_PutDocument, *genpinv1.Event_RetractDocument:
 		return addItem(writeSet, genpinv1.Store_STORE_DOCUMENT, "")
+	case *genpinv1.Event_PutKey:
+		return addUniqueKey(writeSet, change.PutKey.GetName())
+	case *genpinv1.Event_DeleteKey:
+		return addUniqueKey(writeSet, change.DeleteKey.GetName())
 	case *genpinv1.Event_MarkInvalid:
 		mark := change.MarkInvalid
+		if name := mark.GetItem().GetKeyName(); name != "" {
+			return addUniqueKey(writeSet, name)
+		}
 		if mark.GetStore() == genpinv1.Store_STORE_FEATURE {
 			return addItem(writeSet, mark.GetStore(), mark.GetItem().GetGroup())
 		}
@@ -83,6 +91,15 @@ func addItem(writeSet *genpinv1.WriteSet, store genpinv1.Store, name string) *ge
 	return NormalizeWriteSet(addition)
 }
 
+func addUniqueKey(writeSet *genpinv1.WriteSet, name string) *genpinv1.WriteSet {
+	if containsName(writeSet.UniqueKeys, name) {
+		return writeSet
+	}
+	addition := &genpinv1.WriteSet{UniqueKeys: []string{strings.Clone(name)}}
+	proto.Merge(addition, writeSet)
+	return NormalizeWriteSet(addition)
+}
+
 func containsName(names []string, name string) bool {
 	_, exists := slices.BinarySearch(names, name)
 	return exists
@@ -102,6 +119,9 @@ func FormatWriteSet(writeSet *genpinv1.WriteSet) string {
 	}
 	for _, edgeType := range writeSet.EdgeTypes {
 		parts = append(parts, fmt.Sprintf("edges %q", edgeType))
+	}
+	for _, name := range writeSet.UniqueKeys {
+		parts = append(parts, fmt.Sprintf("unique key %q", name))
 	}
 	if writeSet.Documents {
 		parts = append(parts, "documents")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
@@ -28,11 +29,26 @@ type Collector struct {
 	FilterIndex int
 }
 
-// NoFilterIndex is the FilterIndex of a Collector that only DocumentQuery.predicate needs.
+// IDProperty is the Property of a Collector of the nodes' ids. The store protocol has no such collector.
+const IDProperty = ""
+
+// CollectsIDs reports whether a Collector has IDProperty, so that no host can run the walk.
+func (q *Query) CollectsIDs() bool {
+	return slices.ContainsFunc(q.Collectors, func(collector Collector) bool { return collector.Property == IDProperty })
+}
+
+// NoFilterIndex is the FilterIndex of a Collector that no element of DocumentQuery.filters needs.
 const NoFilterIndex = -1
 
-// collectNode adds the property's values in an encoded Node to set.
-func (c *Collector) collectNode(node []byte, set *ValueSet) *apierror.Error {
+// collectNode adds the property's values in an encoded Node, or its id, to set.
+func (c *Collector) collectNode(id, node []byte, set *ValueSet) *apierror.Error {
+	if c.Property == IDProperty {
+		set.addValue(id)
+		if set.count > limits.MaxEntities {
+			return apierror.NewLimitExceeded("walk_hop", set.count, limits.MaxEntities, "or more entities")
+		}
+		return nil
+	}
 	entries := wire.Reader{Rest: findField(node, fieldnumber.NodeProperties)}
 	for entries.Next() {
 		if string(findField(entries.Bytes, fieldnumber.FieldsEntryKey)) == c.Property {
@@ -118,7 +134,13 @@ func (s *ValueSet) decode(encoded []byte) bool {
 }
 
 func (s *ValueSet) addText(text []byte) {
-	if len(text) >= limits.MaxLabelBytes || s.contains(text) {
+	if len(text) < limits.MaxLabelBytes {
+		s.addValue(text)
+	}
+}
+
+func (s *ValueSet) addValue(text []byte) {
+	if s.contains(text) {
 		return
 	}
 	s.encoded = wire.AppendBytes(s.encoded, storewire.CollectedValues, text)

@@ -224,7 +224,7 @@ func (w *Walker) visitVertex(v *vertex) *apierror.Error {
 		if collector.Hop != v.hop {
 			continue
 		}
-		if err := collector.collectNode(v.node, &w.collected[index]); err != nil {
+		if err := collector.collectNode(v.id, v.node, &w.collected[index]); err != nil {
 			return err
 		}
 	}

@@ -438,6 +438,8 @@ type Event struct {
 	//	*Event_PutDocument
 	//	*Event_RetractDocument
 	//	*Event_MarkInvalid
+	//	*Event_PutKey
+	//	*Event_DeleteKey
 	Change        isEvent_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -561,6 +563,24 @@ func (x *Event) GetMarkInvalid() *MarkInvalid {
 	return nil
 }
 
+func (x *Event) GetPutKey() *PutKey {
+	if x != nil {
+		if x, ok := x.Change.(*Event_PutKey); ok {
+			return x.PutKey
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetDeleteKey() *DeleteKey {
+	if x != nil {
+		if x, ok := x.Change.(*Event_DeleteKey); ok {
+			return x.DeleteKey
+		}
+	}
+	return nil
+}
+
 type isEvent_Change interface {
 	isEvent_Change()
 }
@@ -601,6 +621,14 @@ type Event_MarkInvalid struct {
 	MarkInvalid *MarkInvalid `protobuf:"bytes,9,opt,name=mark_invalid,json=markInvalid,proto3,oneof"`
 }
 
+type Event_PutKey struct {
+	PutKey *PutKey `protobuf:"bytes,10,opt,name=put_key,json=putKey,proto3,oneof"`
+}
+
+type Event_DeleteKey struct {
+	DeleteKey *DeleteKey `protobuf:"bytes,11,opt,name=delete_key,json=deleteKey,proto3,oneof"`
+}
+
 func (*Event_PutFeatures) isEvent_Change() {}
 
 func (*Event_DeleteFeatures) isEvent_Change() {}
@@ -618,6 +646,10 @@ func (*Event_PutDocument) isEvent_Change() {}
 func (*Event_RetractDocument) isEvent_Change() {}
 
 func (*Event_MarkInvalid) isEvent_Change() {}
+
+func (*Event_PutKey) isEvent_Change() {}
+
+func (*Event_DeleteKey) isEvent_Change() {}
 
 // PutFeatures replaces one group of one entity.
 type PutFeatures struct {
@@ -976,6 +1008,121 @@ func (x *DeleteEdge) GetTargetId() string {
 	return ""
 }
 
+// PutKey makes one value of a unique key name an entity. It replaces the entity that the value has named before.
+type PutKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of Schema.unique_keys.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	EntityId      string `protobuf:"bytes,3,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutKey) Reset() {
+	*x = PutKey{}
+	mi := &file_genpin_v1_append_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutKey) ProtoMessage() {}
+
+func (x *PutKey) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutKey.ProtoReflect.Descriptor instead.
+func (*PutKey) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PutKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutKey) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *PutKey) GetEntityId() string {
+	if x != nil {
+		return x.EntityId
+	}
+	return ""
+}
+
+// DeleteKey removes the value, whichever entity it names.
+type DeleteKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteKey) Reset() {
+	*x = DeleteKey{}
+	mi := &file_genpin_v1_append_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteKey) ProtoMessage() {}
+
+func (x *DeleteKey) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteKey.ProtoReflect.Descriptor instead.
+func (*DeleteKey) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DeleteKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DeleteKey) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
 type PutDocument struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -992,7 +1139,7 @@ type PutDocument struct {
 
 func (x *PutDocument) Reset() {
 	*x = PutDocument{}
-	mi := &file_genpin_v1_append_proto_msgTypes[11]
+	mi := &file_genpin_v1_append_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1004,7 +1151,7 @@ func (x *PutDocument) String() string {
 func (*PutDocument) ProtoMessage() {}
 
 func (x *PutDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[11]
+	mi := &file_genpin_v1_append_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1017,7 +1164,7 @@ func (x *PutDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocument.ProtoReflect.Descriptor instead.
 func (*PutDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutDocument) GetId() string {
@@ -1064,7 +1211,7 @@ type RetractDocument struct {
 
 func (x *RetractDocument) Reset() {
 	*x = RetractDocument{}
-	mi := &file_genpin_v1_append_proto_msgTypes[12]
+	mi := &file_genpin_v1_append_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1223,7 @@ func (x *RetractDocument) String() string {
 func (*RetractDocument) ProtoMessage() {}
 
 func (x *RetractDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[12]
+	mi := &file_genpin_v1_append_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1236,7 @@ func (x *RetractDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocument.ProtoReflect.Descriptor instead.
 func (*RetractDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetractDocument) GetId() string {
@@ -1104,7 +1251,7 @@ func (x *RetractDocument) GetId() string {
 type MarkInvalid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
-	// id, with group for a feature row, node_type for a node, or edge_type and target_id for an edge.
+	// id, with group for a feature row, node_type for a node, edge_type and target_id for an edge, or key_name for a unique key.
 	Item *Item `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
 	// Where the value is in the source, and what is wrong with it. Readers see all three. Only cause is required.
 	Row           string `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
@@ -1116,7 +1263,7 @@ type MarkInvalid struct {
 
 func (x *MarkInvalid) Reset() {
 	*x = MarkInvalid{}
-	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1275,7 @@ func (x *MarkInvalid) String() string {
 func (*MarkInvalid) ProtoMessage() {}
 
 func (x *MarkInvalid) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1288,7 @@ func (x *MarkInvalid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkInvalid.ProtoReflect.Descriptor instead.
 func (*MarkInvalid) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MarkInvalid) GetStore() Store {
@@ -1211,7 +1358,7 @@ type OpenStreamRequest struct {
 
 func (x *OpenStreamRequest) Reset() {
 	*x = OpenStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1223,7 +1370,7 @@ func (x *OpenStreamRequest) String() string {
 func (*OpenStreamRequest) ProtoMessage() {}
 
 func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1236,7 +1383,7 @@ func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStreamRequest.ProtoReflect.Descriptor instead.
 func (*OpenStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OpenStreamRequest) GetStream() string {
@@ -1314,7 +1461,7 @@ type DeleteStreamRequest struct {
 
 func (x *DeleteStreamRequest) Reset() {
 	*x = DeleteStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1473,7 @@ func (x *DeleteStreamRequest) String() string {
 func (*DeleteStreamRequest) ProtoMessage() {}
 
 func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1486,7 @@ func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStreamRequest.ProtoReflect.Descriptor instead.
 func (*DeleteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteStreamRequest) GetStream() string {
@@ -1364,7 +1511,7 @@ type DeleteStreamResponse struct {
 
 func (x *DeleteStreamResponse) Reset() {
 	*x = DeleteStreamResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1376,7 +1523,7 @@ func (x *DeleteStreamResponse) String() string {
 func (*DeleteStreamResponse) ProtoMessage() {}
 
 func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1389,7 +1536,7 @@ func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStreamResponse.ProtoReflect.Descriptor instead.
 func (*DeleteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
 }
 
 type CreateSourceMarkerRequest struct {
@@ -1400,7 +1547,7 @@ type CreateSourceMarkerRequest struct {
 
 func (x *CreateSourceMarkerRequest) Reset() {
 	*x = CreateSourceMarkerRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1559,7 @@ func (x *CreateSourceMarkerRequest) String() string {
 func (*CreateSourceMarkerRequest) ProtoMessage() {}
 
 func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1572,7 @@ func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSourceMarkerRequest.ProtoReflect.Descriptor instead.
 func (*CreateSourceMarkerRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
 }
 
 type CreateSourceMarkerResponse struct {
@@ -1440,7 +1587,7 @@ type CreateSourceMarkerResponse struct {
 
 func (x *CreateSourceMarkerResponse) Reset() {
 	*x = CreateSourceMarkerResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1599,7 @@ func (x *CreateSourceMarkerResponse) String() string {
 func (*CreateSourceMarkerResponse) ProtoMessage() {}
 
 func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1612,7 @@ func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSourceMarkerResponse.ProtoReflect.Descriptor instead.
 func (*CreateSourceMarkerResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CreateSourceMarkerResponse) GetMarker() uint64 {
@@ -1496,7 +1643,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1655,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1668,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListItemsRequest) GetStore() Store {
@@ -1566,7 +1713,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1725,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1738,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListItemsResponse) GetItems() []*Item {
@@ -1625,14 +1772,16 @@ type Item struct {
 	EdgeType string `protobuf:"bytes,4,opt,name=edge_type,json=edgeType,proto3" json:"edge_type,omitempty"`
 	TargetId string `protobuf:"bytes,5,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
 	// Differs between different values of the item, so that a copy can leave out what the store has.
-	ValueHash     uint64 `protobuf:"fixed64,6,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	ValueHash uint64 `protobuf:"fixed64,6,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
+	// For a unique key of the graph store. id is its value, and target_id its entity.
+	KeyName       string `protobuf:"bytes,11,opt,name=key_name,json=keyName,proto3" json:"key_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_genpin_v1_append_proto_msgTypes[21]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1793,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[21]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1806,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Item) GetId() string {
@@ -1702,6 +1851,13 @@ func (x *Item) GetValueHash() uint64 {
 	return 0
 }
 
+func (x *Item) GetKeyName() string {
+	if x != nil {
+		return x.KeyName
+	}
+	return ""
+}
+
 type GetStreamRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1711,7 +1867,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[22]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1723,7 +1879,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[22]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1736,7 +1892,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStreamRequest) GetStream() string {
@@ -1776,7 +1932,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[23]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +1944,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[23]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +1957,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamState) GetStream() string {
@@ -1929,7 +2085,7 @@ type BeginBackfillRequest struct {
 
 func (x *BeginBackfillRequest) Reset() {
 	*x = BeginBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[24]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2097,7 @@ func (x *BeginBackfillRequest) String() string {
 func (*BeginBackfillRequest) ProtoMessage() {}
 
 func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[24]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2110,7 @@ func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackfillRequest.ProtoReflect.Descriptor instead.
 func (*BeginBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BeginBackfillRequest) GetStore() Store {
@@ -2000,7 +2156,7 @@ type BackfillChunk struct {
 
 func (x *BackfillChunk) Reset() {
 	*x = BackfillChunk{}
-	mi := &file_genpin_v1_append_proto_msgTypes[25]
+	mi := &file_genpin_v1_append_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2168,7 @@ func (x *BackfillChunk) String() string {
 func (*BackfillChunk) ProtoMessage() {}
 
 func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[25]
+	mi := &file_genpin_v1_append_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2181,7 @@ func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillChunk.ProtoReflect.Descriptor instead.
 func (*BackfillChunk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BackfillChunk) GetStore() Store {
@@ -2098,7 +2254,7 @@ type EndBackfillRequest struct {
 
 func (x *EndBackfillRequest) Reset() {
 	*x = EndBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[26]
+	mi := &file_genpin_v1_append_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2266,7 @@ func (x *EndBackfillRequest) String() string {
 func (*EndBackfillRequest) ProtoMessage() {}
 
 func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[26]
+	mi := &file_genpin_v1_append_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2279,7 @@ func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndBackfillRequest.ProtoReflect.Descriptor instead.
 func (*EndBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndBackfillRequest) GetStore() Store {
@@ -2177,7 +2333,7 @@ type BackfillState struct {
 
 func (x *BackfillState) Reset() {
 	*x = BackfillState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[27]
+	mi := &file_genpin_v1_append_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2345,7 @@ func (x *BackfillState) String() string {
 func (*BackfillState) ProtoMessage() {}
 
 func (x *BackfillState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[27]
+	mi := &file_genpin_v1_append_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2358,7 @@ func (x *BackfillState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillState.ProtoReflect.Descriptor instead.
 func (*BackfillState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{27}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackfillState) GetStore() Store {
@@ -2316,7 +2472,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0eis_upper_bound\x18\x06 \x01(\bR\fisUpperBound\x12%\n" +
 	"\x0eleader_address\x18\a \x01(\tR\rleaderAddress\"7\n" +
 	"\vTransaction\x12(\n" +
-	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\xad\x04\n" +
+	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\x92\x05\n" +
 	"\x05Event\x12;\n" +
 	"\fput_features\x18\x01 \x01(\v2\x16.genpin.v1.PutFeaturesH\x00R\vputFeatures\x12D\n" +
 	"\x0fdelete_features\x18\x02 \x01(\v2\x19.genpin.v1.DeleteFeaturesH\x00R\x0edeleteFeatures\x12/\n" +
@@ -2328,7 +2484,11 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"deleteEdge\x12;\n" +
 	"\fput_document\x18\a \x01(\v2\x16.genpin.v1.PutDocumentH\x00R\vputDocument\x12G\n" +
 	"\x10retract_document\x18\b \x01(\v2\x1a.genpin.v1.RetractDocumentH\x00R\x0fretractDocument\x12;\n" +
-	"\fmark_invalid\x18\t \x01(\v2\x16.genpin.v1.MarkInvalidH\x00R\vmarkInvalidB\b\n" +
+	"\fmark_invalid\x18\t \x01(\v2\x16.genpin.v1.MarkInvalidH\x00R\vmarkInvalid\x12,\n" +
+	"\aput_key\x18\n" +
+	" \x01(\v2\x11.genpin.v1.PutKeyH\x00R\x06putKey\x125\n" +
+	"\n" +
+	"delete_key\x18\v \x01(\v2\x14.genpin.v1.DeleteKeyH\x00R\tdeleteKeyB\b\n" +
 	"\x06change\"\x90\x01\n" +
 	"\vPutFeatures\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x14\n" +
@@ -2359,7 +2519,14 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"DeleteEdge\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\tR\bsourceId\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1b\n" +
-	"\ttarget_id\x18\x03 \x01(\tR\btargetId\"\x9a\x01\n" +
+	"\ttarget_id\x18\x03 \x01(\tR\btargetId\"O\n" +
+	"\x06PutKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1b\n" +
+	"\tentity_id\x18\x03 \x01(\tR\bentityId\"5\n" +
+	"\tDeleteKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x9a\x01\n" +
 	"\vPutDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\tR\x04text\x12\x16\n" +
@@ -2405,7 +2572,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x03(\v2\x0f.genpin.v1.ItemR\x05items\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12,\n" +
-	"\x05marks\x18\x03 \x03(\v2\x16.genpin.v1.MarkInvalidR\x05marks\"\xa2\x01\n" +
+	"\x05marks\x18\x03 \x03(\v2\x16.genpin.v1.MarkInvalidR\x05marks\"\xbd\x01\n" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1b\n" +
@@ -2413,7 +2580,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\tedge_type\x18\x04 \x01(\tR\bedgeType\x12\x1b\n" +
 	"\ttarget_id\x18\x05 \x01(\tR\btargetId\x12\x1d\n" +
 	"\n" +
-	"value_hash\x18\x06 \x01(\x06R\tvalueHash\"*\n" +
+	"value_hash\x18\x06 \x01(\x06R\tvalueHash\x12\x19\n" +
+	"\bkey_name\x18\v \x01(\tR\akeyName\"*\n" +
 	"\x10GetStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\"\x91\x05\n" +
 	"\vStreamState\x12\x16\n" +
@@ -2502,7 +2670,7 @@ func file_genpin_v1_append_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_append_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_genpin_v1_append_proto_goTypes = []any{
 	(BackfillPhase)(0),                 // 0: genpin.v1.BackfillPhase
 	(*AppendRequest)(nil),              // 1: genpin.v1.AppendRequest
@@ -2516,29 +2684,31 @@ var file_genpin_v1_append_proto_goTypes = []any{
 	(*DeleteNode)(nil),                 // 9: genpin.v1.DeleteNode
 	(*PutEdge)(nil),                    // 10: genpin.v1.PutEdge
 	(*DeleteEdge)(nil),                 // 11: genpin.v1.DeleteEdge
-	(*PutDocument)(nil),                // 12: genpin.v1.PutDocument
-	(*RetractDocument)(nil),            // 13: genpin.v1.RetractDocument
-	(*MarkInvalid)(nil),                // 14: genpin.v1.MarkInvalid
-	(*OpenStreamRequest)(nil),          // 15: genpin.v1.OpenStreamRequest
-	(*DeleteStreamRequest)(nil),        // 16: genpin.v1.DeleteStreamRequest
-	(*DeleteStreamResponse)(nil),       // 17: genpin.v1.DeleteStreamResponse
-	(*CreateSourceMarkerRequest)(nil),  // 18: genpin.v1.CreateSourceMarkerRequest
-	(*CreateSourceMarkerResponse)(nil), // 19: genpin.v1.CreateSourceMarkerResponse
-	(*ListItemsRequest)(nil),           // 20: genpin.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 21: genpin.v1.ListItemsResponse
-	(*Item)(nil),                       // 22: genpin.v1.Item
-	(*GetStreamRequest)(nil),           // 23: genpin.v1.GetStreamRequest
-	(*StreamState)(nil),                // 24: genpin.v1.StreamState
-	(*BeginBackfillRequest)(nil),       // 25: genpin.v1.BeginBackfillRequest
-	(*BackfillChunk)(nil),              // 26: genpin.v1.BackfillChunk
-	(*EndBackfillRequest)(nil),         // 27: genpin.v1.EndBackfillRequest
-	(*BackfillState)(nil),              // 28: genpin.v1.BackfillState
-	(*structpb.Struct)(nil),            // 29: google.protobuf.Struct
-	(Store)(0),                         // 30: genpin.v1.Store
-	(*durationpb.Duration)(nil),        // 31: google.protobuf.Duration
-	(*WriteSet)(nil),                   // 32: genpin.v1.WriteSet
-	(*GetSchemaRequest)(nil),           // 33: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                     // 34: genpin.v1.Schema
+	(*PutKey)(nil),                     // 12: genpin.v1.PutKey
+	(*DeleteKey)(nil),                  // 13: genpin.v1.DeleteKey
+	(*PutDocument)(nil),                // 14: genpin.v1.PutDocument
+	(*RetractDocument)(nil),            // 15: genpin.v1.RetractDocument
+	(*MarkInvalid)(nil),                // 16: genpin.v1.MarkInvalid
+	(*OpenStreamRequest)(nil),          // 17: genpin.v1.OpenStreamRequest
+	(*DeleteStreamRequest)(nil),        // 18: genpin.v1.DeleteStreamRequest
+	(*DeleteStreamResponse)(nil),       // 19: genpin.v1.DeleteStreamResponse
+	(*CreateSourceMarkerRequest)(nil),  // 20: genpin.v1.CreateSourceMarkerRequest
+	(*CreateSourceMarkerResponse)(nil), // 21: genpin.v1.CreateSourceMarkerResponse
+	(*ListItemsRequest)(nil),           // 22: genpin.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 23: genpin.v1.ListItemsResponse
+	(*Item)(nil),                       // 24: genpin.v1.Item
+	(*GetStreamRequest)(nil),           // 25: genpin.v1.GetStreamRequest
+	(*StreamState)(nil),                // 26: genpin.v1.StreamState
+	(*BeginBackfillRequest)(nil),       // 27: genpin.v1.BeginBackfillRequest
+	(*BackfillChunk)(nil),              // 28: genpin.v1.BackfillChunk
+	(*EndBackfillRequest)(nil),         // 29: genpin.v1.EndBackfillRequest
+	(*BackfillState)(nil),              // 30: genpin.v1.BackfillState
+	(*structpb.Struct)(nil),            // 31: google.protobuf.Struct
+	(Store)(0),                         // 32: genpin.v1.Store
+	(*durationpb.Duration)(nil),        // 33: google.protobuf.Duration
+	(*WriteSet)(nil),                   // 34: genpin.v1.WriteSet
+	(*GetSchemaRequest)(nil),           // 35: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                     // 36: genpin.v1.Schema
 }
 var file_genpin_v1_append_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.AppendRequest.transactions:type_name -> genpin.v1.Transaction
@@ -2551,55 +2721,57 @@ var file_genpin_v1_append_proto_depIdxs = []int32{
 	9,  // 7: genpin.v1.Event.delete_node:type_name -> genpin.v1.DeleteNode
 	10, // 8: genpin.v1.Event.put_edge:type_name -> genpin.v1.PutEdge
 	11, // 9: genpin.v1.Event.delete_edge:type_name -> genpin.v1.DeleteEdge
-	12, // 10: genpin.v1.Event.put_document:type_name -> genpin.v1.PutDocument
-	13, // 11: genpin.v1.Event.retract_document:type_name -> genpin.v1.RetractDocument
-	14, // 12: genpin.v1.Event.mark_invalid:type_name -> genpin.v1.MarkInvalid
-	29, // 13: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
-	29, // 14: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
-	29, // 15: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
-	29, // 16: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
-	30, // 17: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
-	22, // 18: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
-	31, // 19: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
-	32, // 20: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
-	30, // 21: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
-	22, // 22: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
-	14, // 23: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
-	31, // 24: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
-	32, // 25: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
-	30, // 26: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	30, // 27: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	5,  // 28: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	30, // 29: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	30, // 30: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 31: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 32: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 33: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	15, // 34: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	23, // 35: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	16, // 36: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
-	18, // 37: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
-	20, // 38: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
-	33, // 39: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	25, // 40: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	26, // 41: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	27, // 42: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	3,  // 43: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	3,  // 44: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	24, // 45: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	24, // 46: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	17, // 47: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
-	19, // 48: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
-	21, // 49: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
-	34, // 50: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	28, // 51: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	28, // 52: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	28, // 53: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	43, // [43:54] is the sub-list for method output_type
-	32, // [32:43] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	14, // 10: genpin.v1.Event.put_document:type_name -> genpin.v1.PutDocument
+	15, // 11: genpin.v1.Event.retract_document:type_name -> genpin.v1.RetractDocument
+	16, // 12: genpin.v1.Event.mark_invalid:type_name -> genpin.v1.MarkInvalid
+	12, // 13: genpin.v1.Event.put_key:type_name -> genpin.v1.PutKey
+	13, // 14: genpin.v1.Event.delete_key:type_name -> genpin.v1.DeleteKey
+	31, // 15: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
+	31, // 16: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
+	31, // 17: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
+	31, // 18: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
+	32, // 19: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
+	24, // 20: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
+	33, // 21: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
+	34, // 22: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
+	32, // 23: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	24, // 24: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	16, // 25: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
+	33, // 26: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
+	34, // 27: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
+	32, // 28: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	32, // 29: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 30: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	32, // 31: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	32, // 32: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 33: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 34: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 35: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	17, // 36: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	25, // 37: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	18, // 38: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	20, // 39: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	22, // 40: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	35, // 41: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	27, // 42: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	28, // 43: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	29, // 44: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 45: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 46: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	26, // 47: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	26, // 48: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	19, // 49: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	21, // 50: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	23, // 51: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	36, // 52: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	30, // 53: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	30, // 54: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	30, // 55: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	45, // [45:56] is the sub-list for method output_type
+	34, // [34:45] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }
@@ -2619,6 +2791,8 @@ func file_genpin_v1_append_proto_init() {
 		(*Event_PutDocument)(nil),
 		(*Event_RetractDocument)(nil),
 		(*Event_MarkInvalid)(nil),
+		(*Event_PutKey)(nil),
+		(*Event_DeleteKey)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2626,7 +2800,7 @@ func file_genpin_v1_append_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_append_proto_rawDesc), len(file_genpin_v1_append_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

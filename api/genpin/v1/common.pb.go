@@ -276,7 +276,8 @@ type Schema struct {
 	// If there are any, a walk that names another edge type is refused.
 	EdgeTypes []*EdgeTypeSchema `protobuf:"bytes,9,rep,name=edge_types,json=edgeTypes,proto3" json:"edge_types,omitempty"`
 	// If there are any, a filter that names another label is refused.
-	Labels        []*LabelSchema `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty"`
+	Labels        []*LabelSchema     `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty"`
+	UniqueKeys    []*UniqueKeySchema `protobuf:"bytes,11,rep,name=unique_keys,json=uniqueKeys,proto3" json:"unique_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -367,6 +368,66 @@ func (x *Schema) GetLabels() []*LabelSchema {
 	return nil
 }
 
+func (x *Schema) GetUniqueKeys() []*UniqueKeySchema {
+	if x != nil {
+		return x.UniqueKeys
+	}
+	return nil
+}
+
+// UniqueKeySchema declares a kind of value that names at most one entity, such as a phone number.
+type UniqueKeySchema struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FirstGeneration uint64                 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *UniqueKeySchema) Reset() {
+	*x = UniqueKeySchema{}
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UniqueKeySchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UniqueKeySchema) ProtoMessage() {}
+
+func (x *UniqueKeySchema) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UniqueKeySchema.ProtoReflect.Descriptor instead.
+func (*UniqueKeySchema) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UniqueKeySchema) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UniqueKeySchema) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
 type EdgeTypeSchema struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -377,7 +438,7 @@ type EdgeTypeSchema struct {
 
 func (x *EdgeTypeSchema) Reset() {
 	*x = EdgeTypeSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +450,7 @@ func (x *EdgeTypeSchema) String() string {
 func (*EdgeTypeSchema) ProtoMessage() {}
 
 func (x *EdgeTypeSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +463,7 @@ func (x *EdgeTypeSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeTypeSchema.ProtoReflect.Descriptor instead.
 func (*EdgeTypeSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EdgeTypeSchema) GetName() string {
@@ -430,7 +491,7 @@ type LabelSchema struct {
 
 func (x *LabelSchema) Reset() {
 	*x = LabelSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +503,7 @@ func (x *LabelSchema) String() string {
 func (*LabelSchema) ProtoMessage() {}
 
 func (x *LabelSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +516,7 @@ func (x *LabelSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSchema.ProtoReflect.Descriptor instead.
 func (*LabelSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LabelSchema) GetName() string {
@@ -492,7 +553,7 @@ type FilterRestriction struct {
 
 func (x *FilterRestriction) Reset() {
 	*x = FilterRestriction{}
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +565,7 @@ func (x *FilterRestriction) String() string {
 func (*FilterRestriction) ProtoMessage() {}
 
 func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +578,7 @@ func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterRestriction.ProtoReflect.Descriptor instead.
 func (*FilterRestriction) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FilterRestriction) GetStream() string {
@@ -576,7 +637,7 @@ type FeatureGroupSchema struct {
 
 func (x *FeatureGroupSchema) Reset() {
 	*x = FeatureGroupSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +649,7 @@ func (x *FeatureGroupSchema) String() string {
 func (*FeatureGroupSchema) ProtoMessage() {}
 
 func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +662,7 @@ func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureGroupSchema.ProtoReflect.Descriptor instead.
 func (*FeatureGroupSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FeatureGroupSchema) GetName() string {
@@ -646,7 +707,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +719,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +732,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Column) GetName() string {
@@ -713,7 +774,7 @@ type DocumentSchema struct {
 
 func (x *DocumentSchema) Reset() {
 	*x = DocumentSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[7]
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -725,7 +786,7 @@ func (x *DocumentSchema) String() string {
 func (*DocumentSchema) ProtoMessage() {}
 
 func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[7]
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -738,7 +799,7 @@ func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentSchema.ProtoReflect.Descriptor instead.
 func (*DocumentSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DocumentSchema) GetDimension() uint32 {
@@ -773,7 +834,7 @@ type DropFromSchemaRequest struct {
 
 func (x *DropFromSchemaRequest) Reset() {
 	*x = DropFromSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +846,7 @@ func (x *DropFromSchemaRequest) String() string {
 func (*DropFromSchemaRequest) ProtoMessage() {}
 
 func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +859,7 @@ func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropFromSchemaRequest.ProtoReflect.Descriptor instead.
 func (*DropFromSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DropFromSchemaRequest) GetFeatureGroups() []string {
@@ -825,7 +886,7 @@ type ColumnReference struct {
 
 func (x *ColumnReference) Reset() {
 	*x = ColumnReference{}
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +898,7 @@ func (x *ColumnReference) String() string {
 func (*ColumnReference) ProtoMessage() {}
 
 func (x *ColumnReference) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +911,7 @@ func (x *ColumnReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnReference.ProtoReflect.Descriptor instead.
 func (*ColumnReference) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ColumnReference) GetGroup() string {
@@ -882,7 +943,7 @@ type GetSchemaRequest struct {
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +955,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +968,7 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetSchemaRequest) GetGeneration() uint64 {
@@ -942,7 +1003,7 @@ type PublicationBlocker struct {
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1015,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1028,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -1011,15 +1072,16 @@ type WriteSet struct {
 	FeatureGroups []string               `protobuf:"bytes,1,rep,name=feature_groups,json=featureGroups,proto3" json:"feature_groups,omitempty"`
 	EdgeTypes     []string               `protobuf:"bytes,2,rep,name=edge_types,json=edgeTypes,proto3" json:"edge_types,omitempty"`
 	// Nodes of any type. Every walk depends on them, because a missing node has no type.
-	Nodes         bool `protobuf:"varint,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
-	Documents     bool `protobuf:"varint,4,opt,name=documents,proto3" json:"documents,omitempty"`
+	Nodes         bool     `protobuf:"varint,3,opt,name=nodes,proto3" json:"nodes,omitempty"`
+	Documents     bool     `protobuf:"varint,4,opt,name=documents,proto3" json:"documents,omitempty"`
+	UniqueKeys    []string `protobuf:"bytes,8,rep,name=unique_keys,json=uniqueKeys,proto3" json:"unique_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1093,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1106,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -1075,6 +1137,13 @@ func (x *WriteSet) GetDocuments() bool {
 	return false
 }
 
+func (x *WriteSet) GetUniqueKeys() []string {
+	if x != nil {
+		return x.UniqueKeys
+	}
+	return nil
+}
+
 // SourceState describes a stream that follows a source.
 type SourceState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1093,7 +1162,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1105,7 +1174,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1118,7 +1187,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1173,7 +1242,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1185,7 +1254,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1198,7 +1267,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1220,7 +1289,7 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbe\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x03\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
@@ -1231,7 +1300,12 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"edge_types\x18\t \x03(\v2\x19.genpin.v1.EdgeTypeSchemaR\tedgeTypes\x12.\n" +
 	"\x06labels\x18\n" +
-	" \x03(\v2\x16.genpin.v1.LabelSchemaR\x06labelsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"O\n" +
+	" \x03(\v2\x16.genpin.v1.LabelSchemaR\x06labels\x12;\n" +
+	"\vunique_keys\x18\v \x03(\v2\x1a.genpin.v1.UniqueKeySchemaR\n" +
+	"uniqueKeysJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"P\n" +
+	"\x0fUniqueKeySchema\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\"O\n" +
 	"\x0eEdgeTypeSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\"L\n" +
@@ -1278,13 +1352,15 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12-\n" +
 	"\x12durable_generation\x18\x03 \x01(\x04R\x11durableGeneration\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12\x16\n" +
-	"\x06stream\x18\x05 \x01(\tR\x06stream\"\x84\x01\n" +
+	"\x06stream\x18\x05 \x01(\tR\x06stream\"\xa5\x01\n" +
 	"\bWriteSet\x12%\n" +
 	"\x0efeature_groups\x18\x01 \x03(\tR\rfeatureGroups\x12\x1d\n" +
 	"\n" +
 	"edge_types\x18\x02 \x03(\tR\tedgeTypes\x12\x14\n" +
 	"\x05nodes\x18\x03 \x01(\bR\x05nodes\x12\x1c\n" +
-	"\tdocuments\x18\x04 \x01(\bR\tdocuments\"\xfc\x01\n" +
+	"\tdocuments\x18\x04 \x01(\bR\tdocuments\x12\x1f\n" +
+	"\vunique_keys\x18\b \x03(\tR\n" +
+	"uniqueKeys\"\xfc\x01\n" +
 	"\vSourceState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12?\n" +
@@ -1327,50 +1403,52 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                    // 0: genpin.v1.Store
 	(ColumnType)(0),               // 1: genpin.v1.ColumnType
 	(Metric)(0),                   // 2: genpin.v1.Metric
 	(*Error)(nil),                 // 3: genpin.v1.Error
 	(*Schema)(nil),                // 4: genpin.v1.Schema
-	(*EdgeTypeSchema)(nil),        // 5: genpin.v1.EdgeTypeSchema
-	(*LabelSchema)(nil),           // 6: genpin.v1.LabelSchema
-	(*FilterRestriction)(nil),     // 7: genpin.v1.FilterRestriction
-	(*FeatureGroupSchema)(nil),    // 8: genpin.v1.FeatureGroupSchema
-	(*Column)(nil),                // 9: genpin.v1.Column
-	(*DocumentSchema)(nil),        // 10: genpin.v1.DocumentSchema
-	(*DropFromSchemaRequest)(nil), // 11: genpin.v1.DropFromSchemaRequest
-	(*ColumnReference)(nil),       // 12: genpin.v1.ColumnReference
-	(*GetSchemaRequest)(nil),      // 13: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil),    // 14: genpin.v1.PublicationBlocker
-	(*WriteSet)(nil),              // 15: genpin.v1.WriteSet
-	(*SourceState)(nil),           // 16: genpin.v1.SourceState
-	(*SourceList)(nil),            // 17: genpin.v1.SourceList
-	nil,                           // 18: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil),   // 19: google.protobuf.Duration
+	(*UniqueKeySchema)(nil),       // 5: genpin.v1.UniqueKeySchema
+	(*EdgeTypeSchema)(nil),        // 6: genpin.v1.EdgeTypeSchema
+	(*LabelSchema)(nil),           // 7: genpin.v1.LabelSchema
+	(*FilterRestriction)(nil),     // 8: genpin.v1.FilterRestriction
+	(*FeatureGroupSchema)(nil),    // 9: genpin.v1.FeatureGroupSchema
+	(*Column)(nil),                // 10: genpin.v1.Column
+	(*DocumentSchema)(nil),        // 11: genpin.v1.DocumentSchema
+	(*DropFromSchemaRequest)(nil), // 12: genpin.v1.DropFromSchemaRequest
+	(*ColumnReference)(nil),       // 13: genpin.v1.ColumnReference
+	(*GetSchemaRequest)(nil),      // 14: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),    // 15: genpin.v1.PublicationBlocker
+	(*WriteSet)(nil),              // 16: genpin.v1.WriteSet
+	(*SourceState)(nil),           // 17: genpin.v1.SourceState
+	(*SourceList)(nil),            // 18: genpin.v1.SourceList
+	nil,                           // 19: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	18, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
-	8,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
-	10, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
-	7,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
-	5,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
-	6,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
-	9,  // 6: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
-	1,  // 7: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
-	2,  // 8: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	12, // 9: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
-	0,  // 10: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	19, // 11: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	15, // 12: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	19, // 13: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	16, // 14: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	19, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	9,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
+	11, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
+	8,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
+	6,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
+	7,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
+	5,  // 6: genpin.v1.Schema.unique_keys:type_name -> genpin.v1.UniqueKeySchema
+	10, // 7: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
+	1,  // 8: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
+	2,  // 9: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
+	13, // 10: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
+	0,  // 11: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	20, // 12: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	16, // 13: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	20, // 14: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	17, // 15: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1384,7 +1462,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -231,12 +231,15 @@ func (x *GetContextRequest) GetMaxStaleness() *durationpb.Duration {
 }
 
 type FeatureQuery struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	EntityId string                 `protobuf:"bytes,1,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exactly one of entity_id and entities is set.
+	EntityId string `protobuf:"bytes,1,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
 	// Empty selects all groups.
 	Groups []string `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// Return FeatureGroup.packed_row instead of FeatureGroup.values.
-	Packed        bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	Packed bool `protobuf:"varint,3,opt,name=packed,proto3" json:"packed,omitempty"`
+	// Reads the features of every entity that one of these names.
+	Entities      []*EntityReference `protobuf:"bytes,4,rep,name=entities,proto3" json:"entities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,9 +295,203 @@ func (x *FeatureQuery) GetPacked() bool {
 	return false
 }
 
+func (x *FeatureQuery) GetEntities() []*EntityReference {
+	if x != nil {
+		return x.Entities
+	}
+	return nil
+}
+
+// EntityReference has exactly one of its fields.
+type EntityReference struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Names no entity if the key does not exist.
+	Key *UniqueKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// Names the nodes at this hop of the whole walk, whatever the page. 0 is the start node.
+	WalkHop       *uint32 `protobuf:"varint,3,opt,name=walk_hop,json=walkHop,proto3,oneof" json:"walk_hop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntityReference) Reset() {
+	*x = EntityReference{}
+	mi := &file_genpin_v1_read_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntityReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntityReference) ProtoMessage() {}
+
+func (x *EntityReference) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_read_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntityReference.ProtoReflect.Descriptor instead.
+func (*EntityReference) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EntityReference) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *EntityReference) GetKey() *UniqueKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *EntityReference) GetWalkHop() uint32 {
+	if x != nil && x.WalkHop != nil {
+		return *x.WalkHop
+	}
+	return 0
+}
+
+type UniqueKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of Schema.unique_keys.
+	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UniqueKey) Reset() {
+	*x = UniqueKey{}
+	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UniqueKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UniqueKey) ProtoMessage() {}
+
+func (x *UniqueKey) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UniqueKey.ProtoReflect.Descriptor instead.
+func (*UniqueKey) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UniqueKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UniqueKey) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+// ResolvedKey is the state of a UniqueKey at the generation of the response.
+type ResolvedKey struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// Empty if the key does not exist.
+	EntityId          string `protobuf:"bytes,3,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
+	WrittenGeneration uint64 `protobuf:"varint,4,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ResolvedKey) Reset() {
+	*x = ResolvedKey{}
+	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolvedKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolvedKey) ProtoMessage() {}
+
+func (x *ResolvedKey) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolvedKey.ProtoReflect.Descriptor instead.
+func (*ResolvedKey) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ResolvedKey) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ResolvedKey) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *ResolvedKey) GetEntityId() string {
+	if x != nil {
+		return x.EntityId
+	}
+	return ""
+}
+
+func (x *ResolvedKey) GetWrittenGeneration() uint64 {
+	if x != nil {
+		return x.WrittenGeneration
+	}
+	return 0
+}
+
 type WalkQuery struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	StartNodeId string                 `protobuf:"bytes,1,opt,name=start_node_id,json=startNodeId,proto3" json:"start_node_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Exactly one of start_node_id and start_key is set.
+	StartNodeId string `protobuf:"bytes,1,opt,name=start_node_id,json=startNodeId,proto3" json:"start_node_id,omitempty"`
 	// One edge type per hop. Empty reads only the start node.
 	EdgeTypes []string `protobuf:"bytes,2,rep,name=edge_types,json=edgeTypes,proto3" json:"edge_types,omitempty"`
 	// The most steps in the response; 0 means 1,000.
@@ -302,14 +499,16 @@ type WalkQuery struct {
 	// Walk.next_page_token of the previous page. It holds that page's lease.
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// At most one for each hop.
-	Filters       []*HopFilter `protobuf:"bytes,5,rep,name=filters,proto3" json:"filters,omitempty"`
+	Filters []*HopFilter `protobuf:"bytes,5,rep,name=filters,proto3" json:"filters,omitempty"`
+	// The walk starts at the entity that this key names. It has no start if the key does not exist.
+	StartKey      *UniqueKey `protobuf:"bytes,6,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WalkQuery) Reset() {
 	*x = WalkQuery{}
-	mi := &file_genpin_v1_read_proto_msgTypes[2]
+	mi := &file_genpin_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +520,7 @@ func (x *WalkQuery) String() string {
 func (*WalkQuery) ProtoMessage() {}
 
 func (x *WalkQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[2]
+	mi := &file_genpin_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +533,7 @@ func (x *WalkQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalkQuery.ProtoReflect.Descriptor instead.
 func (*WalkQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *WalkQuery) GetStartNodeId() string {
@@ -372,6 +571,13 @@ func (x *WalkQuery) GetFilters() []*HopFilter {
 	return nil
 }
 
+func (x *WalkQuery) GetStartKey() *UniqueKey {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
 // HopFilter keeps the steps of one hop whose edge and target node both match. The walk does not continue from the others.
 type HopFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -386,7 +592,7 @@ type HopFilter struct {
 
 func (x *HopFilter) Reset() {
 	*x = HopFilter{}
-	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	mi := &file_genpin_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +604,7 @@ func (x *HopFilter) String() string {
 func (*HopFilter) ProtoMessage() {}
 
 func (x *HopFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	mi := &file_genpin_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +617,7 @@ func (x *HopFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopFilter.ProtoReflect.Descriptor instead.
 func (*HopFilter) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *HopFilter) GetHop() uint32 {
@@ -462,7 +668,7 @@ type Predicate struct {
 
 func (x *Predicate) Reset() {
 	*x = Predicate{}
-	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	mi := &file_genpin_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -474,7 +680,7 @@ func (x *Predicate) String() string {
 func (*Predicate) ProtoMessage() {}
 
 func (x *Predicate) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	mi := &file_genpin_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -487,7 +693,7 @@ func (x *Predicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predicate.ProtoReflect.Descriptor instead.
 func (*Predicate) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Predicate) GetAllOf() []*Predicate {
@@ -570,7 +776,7 @@ type DocumentQuery struct {
 
 func (x *DocumentQuery) Reset() {
 	*x = DocumentQuery{}
-	mi := &file_genpin_v1_read_proto_msgTypes[5]
+	mi := &file_genpin_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +788,7 @@ func (x *DocumentQuery) String() string {
 func (*DocumentQuery) ProtoMessage() {}
 
 func (x *DocumentQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[5]
+	mi := &file_genpin_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +801,7 @@ func (x *DocumentQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentQuery.ProtoReflect.Descriptor instead.
 func (*DocumentQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DocumentQuery) GetVector() []float32 {
@@ -647,7 +853,7 @@ type LabelFilter struct {
 
 func (x *LabelFilter) Reset() {
 	*x = LabelFilter{}
-	mi := &file_genpin_v1_read_proto_msgTypes[6]
+	mi := &file_genpin_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +865,7 @@ func (x *LabelFilter) String() string {
 func (*LabelFilter) ProtoMessage() {}
 
 func (x *LabelFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[6]
+	mi := &file_genpin_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +878,7 @@ func (x *LabelFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelFilter.ProtoReflect.Descriptor instead.
 func (*LabelFilter) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LabelFilter) GetName() string {
@@ -709,7 +915,7 @@ type WalkProperty struct {
 
 func (x *WalkProperty) Reset() {
 	*x = WalkProperty{}
-	mi := &file_genpin_v1_read_proto_msgTypes[7]
+	mi := &file_genpin_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +927,7 @@ func (x *WalkProperty) String() string {
 func (*WalkProperty) ProtoMessage() {}
 
 func (x *WalkProperty) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[7]
+	mi := &file_genpin_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +940,7 @@ func (x *WalkProperty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalkProperty.ProtoReflect.Descriptor instead.
 func (*WalkProperty) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WalkProperty) GetHop() uint32 {
@@ -763,7 +969,7 @@ type GetContextResponse struct {
 	// read grants no lease; a read on a lease token does not extend that lease.
 	LeaseDuration      *durationpb.Duration `protobuf:"bytes,5,opt,name=lease_duration,json=leaseDuration,proto3" json:"lease_duration,omitempty"`
 	PublicationBlocker *PublicationBlocker  `protobuf:"bytes,6,opt,name=publication_blocker,json=publicationBlocker,proto3" json:"publication_blocker,omitempty"`
-	// The selected groups that exist, ordered by name.
+	// The selected groups that exist, ordered by entity id, then by name.
 	Features []*FeatureGroup `protobuf:"bytes,7,rep,name=features,proto3" json:"features,omitempty"`
 	Walk     *Walk           `protobuf:"bytes,8,opt,name=walk,proto3" json:"walk,omitempty"`
 	// By descending score, then ascending id.
@@ -772,13 +978,15 @@ type GetContextResponse struct {
 	InvalidDocumentCount uint64 `protobuf:"varint,10,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
 	// Set if the request has a Predicate. Discard a response that lacks it then: a gateway of release 1f8b8a7 ignores predicates.
 	HasAppliedPredicates bool `protobuf:"varint,11,opt,name=has_applied_predicates,json=hasAppliedPredicates,proto3" json:"has_applied_predicates,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The distinct unique keys of the request: those of features in their order, then that of walk.
+	Keys          []*ResolvedKey `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetContextResponse) Reset() {
 	*x = GetContextResponse{}
-	mi := &file_genpin_v1_read_proto_msgTypes[8]
+	mi := &file_genpin_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +998,7 @@ func (x *GetContextResponse) String() string {
 func (*GetContextResponse) ProtoMessage() {}
 
 func (x *GetContextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[8]
+	mi := &file_genpin_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +1011,7 @@ func (x *GetContextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContextResponse.ProtoReflect.Descriptor instead.
 func (*GetContextResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetContextResponse) GetGeneration() uint64 {
@@ -883,6 +1091,13 @@ func (x *GetContextResponse) GetHasAppliedPredicates() bool {
 	return false
 }
 
+func (x *GetContextResponse) GetKeys() []*ResolvedKey {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 type FeatureGroup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -900,13 +1115,15 @@ type FeatureGroup struct {
 	// Set with packed_row: the generation of the response's schema. Keep a copy of the schema for each pair of history_id
 	// and schema_generation. It is 0 until the first change in format version 4, and only such a copy can lack a column.
 	SchemaGeneration uint64 `protobuf:"varint,7,opt,name=schema_generation,json=schemaGeneration,proto3" json:"schema_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if the request has FeatureQuery.entities.
+	EntityId      string `protobuf:"bytes,8,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FeatureGroup) Reset() {
 	*x = FeatureGroup{}
-	mi := &file_genpin_v1_read_proto_msgTypes[9]
+	mi := &file_genpin_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1135,7 @@ func (x *FeatureGroup) String() string {
 func (*FeatureGroup) ProtoMessage() {}
 
 func (x *FeatureGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[9]
+	mi := &file_genpin_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1148,7 @@ func (x *FeatureGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureGroup.ProtoReflect.Descriptor instead.
 func (*FeatureGroup) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FeatureGroup) GetName() string {
@@ -983,6 +1200,13 @@ func (x *FeatureGroup) GetSchemaGeneration() uint64 {
 	return 0
 }
 
+func (x *FeatureGroup) GetEntityId() string {
+	if x != nil {
+		return x.EntityId
+	}
+	return ""
+}
+
 type Walk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the node does not exist; then there are no steps.
@@ -997,7 +1221,7 @@ type Walk struct {
 
 func (x *Walk) Reset() {
 	*x = Walk{}
-	mi := &file_genpin_v1_read_proto_msgTypes[10]
+	mi := &file_genpin_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1233,7 @@ func (x *Walk) String() string {
 func (*Walk) ProtoMessage() {}
 
 func (x *Walk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[10]
+	mi := &file_genpin_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1246,7 @@ func (x *Walk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Walk.ProtoReflect.Descriptor instead.
 func (*Walk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Walk) GetStart() *Node {
@@ -1060,7 +1284,7 @@ type WalkStep struct {
 
 func (x *WalkStep) Reset() {
 	*x = WalkStep{}
-	mi := &file_genpin_v1_read_proto_msgTypes[11]
+	mi := &file_genpin_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1296,7 @@ func (x *WalkStep) String() string {
 func (*WalkStep) ProtoMessage() {}
 
 func (x *WalkStep) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[11]
+	mi := &file_genpin_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1309,7 @@ func (x *WalkStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalkStep.ProtoReflect.Descriptor instead.
 func (*WalkStep) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WalkStep) GetHop() uint32 {
@@ -1135,7 +1359,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_genpin_v1_read_proto_msgTypes[12]
+	mi := &file_genpin_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1371,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[12]
+	mi := &file_genpin_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1384,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Node) GetId() string {
@@ -1206,7 +1430,7 @@ type Document struct {
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_genpin_v1_read_proto_msgTypes[13]
+	mi := &file_genpin_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1442,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[13]
+	mi := &file_genpin_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1455,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Document) GetId() string {
@@ -1285,7 +1509,7 @@ type ContextRequestBatch struct {
 
 func (x *ContextRequestBatch) Reset() {
 	*x = ContextRequestBatch{}
-	mi := &file_genpin_v1_read_proto_msgTypes[14]
+	mi := &file_genpin_v1_read_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1297,7 +1521,7 @@ func (x *ContextRequestBatch) String() string {
 func (*ContextRequestBatch) ProtoMessage() {}
 
 func (x *ContextRequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[14]
+	mi := &file_genpin_v1_read_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1310,7 +1534,7 @@ func (x *ContextRequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextRequestBatch.ProtoReflect.Descriptor instead.
 func (*ContextRequestBatch) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ContextRequestBatch) GetRequests() []*ContextRequest {
@@ -1335,7 +1559,7 @@ type ContextRequest struct {
 
 func (x *ContextRequest) Reset() {
 	*x = ContextRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[15]
+	mi := &file_genpin_v1_read_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1571,7 @@ func (x *ContextRequest) String() string {
 func (*ContextRequest) ProtoMessage() {}
 
 func (x *ContextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[15]
+	mi := &file_genpin_v1_read_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1584,7 @@ func (x *ContextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextRequest.ProtoReflect.Descriptor instead.
 func (*ContextRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ContextRequest) GetId() uint64 {
@@ -1400,7 +1624,7 @@ type ContextResultBatch struct {
 
 func (x *ContextResultBatch) Reset() {
 	*x = ContextResultBatch{}
-	mi := &file_genpin_v1_read_proto_msgTypes[16]
+	mi := &file_genpin_v1_read_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1412,7 +1636,7 @@ func (x *ContextResultBatch) String() string {
 func (*ContextResultBatch) ProtoMessage() {}
 
 func (x *ContextResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[16]
+	mi := &file_genpin_v1_read_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1425,7 +1649,7 @@ func (x *ContextResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextResultBatch.ProtoReflect.Descriptor instead.
 func (*ContextResultBatch) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ContextResultBatch) GetResults() []*ContextResult {
@@ -1447,7 +1671,7 @@ type ContextResult struct {
 
 func (x *ContextResult) Reset() {
 	*x = ContextResult{}
-	mi := &file_genpin_v1_read_proto_msgTypes[17]
+	mi := &file_genpin_v1_read_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1683,7 @@ func (x *ContextResult) String() string {
 func (*ContextResult) ProtoMessage() {}
 
 func (x *ContextResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[17]
+	mi := &file_genpin_v1_read_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1696,7 @@ func (x *ContextResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextResult.ProtoReflect.Descriptor instead.
 func (*ContextResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ContextResult) GetId() uint64 {
@@ -1504,7 +1728,7 @@ type WatchGenerationsRequest struct {
 
 func (x *WatchGenerationsRequest) Reset() {
 	*x = WatchGenerationsRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[18]
+	mi := &file_genpin_v1_read_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1740,7 @@ func (x *WatchGenerationsRequest) String() string {
 func (*WatchGenerationsRequest) ProtoMessage() {}
 
 func (x *WatchGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[18]
+	mi := &file_genpin_v1_read_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1753,7 @@ func (x *WatchGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*WatchGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{21}
 }
 
 type WatchGenerationsResponse struct {
@@ -1541,7 +1765,7 @@ type WatchGenerationsResponse struct {
 
 func (x *WatchGenerationsResponse) Reset() {
 	*x = WatchGenerationsResponse{}
-	mi := &file_genpin_v1_read_proto_msgTypes[19]
+	mi := &file_genpin_v1_read_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1553,7 +1777,7 @@ func (x *WatchGenerationsResponse) String() string {
 func (*WatchGenerationsResponse) ProtoMessage() {}
 
 func (x *WatchGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[19]
+	mi := &file_genpin_v1_read_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1566,7 +1790,7 @@ func (x *WatchGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*WatchGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchGenerationsResponse) GetGeneration() uint64 {
@@ -1584,7 +1808,7 @@ type GetEndpointsRequest struct {
 
 func (x *GetEndpointsRequest) Reset() {
 	*x = GetEndpointsRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[20]
+	mi := &file_genpin_v1_read_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1820,7 @@ func (x *GetEndpointsRequest) String() string {
 func (*GetEndpointsRequest) ProtoMessage() {}
 
 func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[20]
+	mi := &file_genpin_v1_read_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1833,7 @@ func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{20}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{23}
 }
 
 type Endpoints struct {
@@ -1623,7 +1847,7 @@ type Endpoints struct {
 
 func (x *Endpoints) Reset() {
 	*x = Endpoints{}
-	mi := &file_genpin_v1_read_proto_msgTypes[21]
+	mi := &file_genpin_v1_read_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1635,7 +1859,7 @@ func (x *Endpoints) String() string {
 func (*Endpoints) ProtoMessage() {}
 
 func (x *Endpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[21]
+	mi := &file_genpin_v1_read_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1648,7 +1872,7 @@ func (x *Endpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoints.ProtoReflect.Descriptor instead.
 func (*Endpoints) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{21}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Endpoints) GetClusterId() string {
@@ -1684,11 +1908,25 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\rsession_token\x18\x04 \x01(\tR\fsessionToken\x12\x1f\n" +
 	"\vlease_token\x18\x05 \x01(\tR\n" +
 	"leaseToken\x12>\n" +
-	"\rmax_staleness\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\"[\n" +
+	"\rmax_staleness\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\"\x93\x01\n" +
 	"\fFeatureQuery\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x16\n" +
-	"\x06packed\x18\x03 \x01(\bR\x06packed\"\xba\x01\n" +
+	"\x06packed\x18\x03 \x01(\bR\x06packed\x126\n" +
+	"\bentities\x18\x04 \x03(\v2\x1a.genpin.v1.EntityReferenceR\bentities\"v\n" +
+	"\x0fEntityReference\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12&\n" +
+	"\x03key\x18\x02 \x01(\v2\x14.genpin.v1.UniqueKeyR\x03key\x12\x1e\n" +
+	"\bwalk_hop\x18\x03 \x01(\rH\x00R\awalkHop\x88\x01\x01B\v\n" +
+	"\t_walk_hop\"5\n" +
+	"\tUniqueKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x83\x01\n" +
+	"\vResolvedKey\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1b\n" +
+	"\tentity_id\x18\x03 \x01(\tR\bentityId\x12-\n" +
+	"\x12written_generation\x18\x04 \x01(\x04R\x11writtenGeneration\"\xed\x01\n" +
 	"\tWalkQuery\x12\"\n" +
 	"\rstart_node_id\x18\x01 \x01(\tR\vstartNodeId\x12\x1d\n" +
 	"\n" +
@@ -1696,7 +1934,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\tpage_size\x18\x03 \x01(\rR\bpageSize\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12.\n" +
-	"\afilters\x18\x05 \x03(\v2\x14.genpin.v1.HopFilterR\afilters\"q\n" +
+	"\afilters\x18\x05 \x03(\v2\x14.genpin.v1.HopFilterR\afilters\x121\n" +
+	"\tstart_key\x18\x06 \x01(\v2\x14.genpin.v1.UniqueKeyR\bstartKey\"q\n" +
 	"\tHopFilter\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12(\n" +
 	"\x04edge\x18\x02 \x01(\v2\x14.genpin.v1.PredicateR\x04edge\x12(\n" +
@@ -1723,7 +1962,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\tfrom_walk\x18\x03 \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"<\n" +
 	"\fWalkProperty\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
-	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xbe\x04\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xea\x04\n" +
 	"\x12GetContextResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1739,7 +1978,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\tdocuments\x18\t \x03(\v2\x13.genpin.v1.DocumentR\tdocuments\x124\n" +
 	"\x16invalid_document_count\x18\n" +
 	" \x01(\x04R\x14invalidDocumentCount\x124\n" +
-	"\x16has_applied_predicates\x18\v \x01(\bR\x14hasAppliedPredicates\"\x81\x02\n" +
+	"\x16has_applied_predicates\x18\v \x01(\bR\x14hasAppliedPredicates\x12*\n" +
+	"\x04keys\x18\f \x03(\v2\x16.genpin.v1.ResolvedKeyR\x04keys\"\x9e\x02\n" +
 	"\fFeatureGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12/\n" +
@@ -1749,7 +1989,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x05 \x01(\x04R\thistoryId\x12\x12\n" +
 	"\x04term\x18\x06 \x01(\x04R\x04term\x12+\n" +
-	"\x11schema_generation\x18\a \x01(\x04R\x10schemaGeneration\"\x80\x01\n" +
+	"\x11schema_generation\x18\a \x01(\x04R\x10schemaGeneration\x12\x1b\n" +
+	"\tentity_id\x18\b \x01(\tR\bentityId\"\x80\x01\n" +
 	"\x04Walk\x12%\n" +
 	"\x05start\x18\x01 \x01(\v2\x0f.genpin.v1.NodeR\x05start\x12)\n" +
 	"\x05steps\x18\x02 \x03(\v2\x13.genpin.v1.WalkStepR\x05steps\x12&\n" +
@@ -1835,89 +2076,96 @@ func file_genpin_v1_read_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_genpin_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_genpin_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_genpin_v1_read_proto_goTypes = []any{
 	(Operator)(0),                    // 0: genpin.v1.Operator
 	(ValueType)(0),                   // 1: genpin.v1.ValueType
 	(*GetContextRequest)(nil),        // 2: genpin.v1.GetContextRequest
 	(*FeatureQuery)(nil),             // 3: genpin.v1.FeatureQuery
-	(*WalkQuery)(nil),                // 4: genpin.v1.WalkQuery
-	(*HopFilter)(nil),                // 5: genpin.v1.HopFilter
-	(*Predicate)(nil),                // 6: genpin.v1.Predicate
-	(*DocumentQuery)(nil),            // 7: genpin.v1.DocumentQuery
-	(*LabelFilter)(nil),              // 8: genpin.v1.LabelFilter
-	(*WalkProperty)(nil),             // 9: genpin.v1.WalkProperty
-	(*GetContextResponse)(nil),       // 10: genpin.v1.GetContextResponse
-	(*FeatureGroup)(nil),             // 11: genpin.v1.FeatureGroup
-	(*Walk)(nil),                     // 12: genpin.v1.Walk
-	(*WalkStep)(nil),                 // 13: genpin.v1.WalkStep
-	(*Node)(nil),                     // 14: genpin.v1.Node
-	(*Document)(nil),                 // 15: genpin.v1.Document
-	(*ContextRequestBatch)(nil),      // 16: genpin.v1.ContextRequestBatch
-	(*ContextRequest)(nil),           // 17: genpin.v1.ContextRequest
-	(*ContextResultBatch)(nil),       // 18: genpin.v1.ContextResultBatch
-	(*ContextResult)(nil),            // 19: genpin.v1.ContextResult
-	(*WatchGenerationsRequest)(nil),  // 20: genpin.v1.WatchGenerationsRequest
-	(*WatchGenerationsResponse)(nil), // 21: genpin.v1.WatchGenerationsResponse
-	(*GetEndpointsRequest)(nil),      // 22: genpin.v1.GetEndpointsRequest
-	(*Endpoints)(nil),                // 23: genpin.v1.Endpoints
-	(*durationpb.Duration)(nil),      // 24: google.protobuf.Duration
-	(*PublicationBlocker)(nil),       // 25: genpin.v1.PublicationBlocker
-	(*structpb.Struct)(nil),          // 26: google.protobuf.Struct
-	(*Error)(nil),                    // 27: genpin.v1.Error
-	(*GetSchemaRequest)(nil),         // 28: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                   // 29: genpin.v1.Schema
+	(*EntityReference)(nil),          // 4: genpin.v1.EntityReference
+	(*UniqueKey)(nil),                // 5: genpin.v1.UniqueKey
+	(*ResolvedKey)(nil),              // 6: genpin.v1.ResolvedKey
+	(*WalkQuery)(nil),                // 7: genpin.v1.WalkQuery
+	(*HopFilter)(nil),                // 8: genpin.v1.HopFilter
+	(*Predicate)(nil),                // 9: genpin.v1.Predicate
+	(*DocumentQuery)(nil),            // 10: genpin.v1.DocumentQuery
+	(*LabelFilter)(nil),              // 11: genpin.v1.LabelFilter
+	(*WalkProperty)(nil),             // 12: genpin.v1.WalkProperty
+	(*GetContextResponse)(nil),       // 13: genpin.v1.GetContextResponse
+	(*FeatureGroup)(nil),             // 14: genpin.v1.FeatureGroup
+	(*Walk)(nil),                     // 15: genpin.v1.Walk
+	(*WalkStep)(nil),                 // 16: genpin.v1.WalkStep
+	(*Node)(nil),                     // 17: genpin.v1.Node
+	(*Document)(nil),                 // 18: genpin.v1.Document
+	(*ContextRequestBatch)(nil),      // 19: genpin.v1.ContextRequestBatch
+	(*ContextRequest)(nil),           // 20: genpin.v1.ContextRequest
+	(*ContextResultBatch)(nil),       // 21: genpin.v1.ContextResultBatch
+	(*ContextResult)(nil),            // 22: genpin.v1.ContextResult
+	(*WatchGenerationsRequest)(nil),  // 23: genpin.v1.WatchGenerationsRequest
+	(*WatchGenerationsResponse)(nil), // 24: genpin.v1.WatchGenerationsResponse
+	(*GetEndpointsRequest)(nil),      // 25: genpin.v1.GetEndpointsRequest
+	(*Endpoints)(nil),                // 26: genpin.v1.Endpoints
+	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
+	(*PublicationBlocker)(nil),       // 28: genpin.v1.PublicationBlocker
+	(*structpb.Struct)(nil),          // 29: google.protobuf.Struct
+	(*Error)(nil),                    // 30: genpin.v1.Error
+	(*GetSchemaRequest)(nil),         // 31: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                   // 32: genpin.v1.Schema
 }
 var file_genpin_v1_read_proto_depIdxs = []int32{
 	3,  // 0: genpin.v1.GetContextRequest.features:type_name -> genpin.v1.FeatureQuery
-	4,  // 1: genpin.v1.GetContextRequest.walk:type_name -> genpin.v1.WalkQuery
-	7,  // 2: genpin.v1.GetContextRequest.documents:type_name -> genpin.v1.DocumentQuery
-	24, // 3: genpin.v1.GetContextRequest.max_staleness:type_name -> google.protobuf.Duration
-	5,  // 4: genpin.v1.WalkQuery.filters:type_name -> genpin.v1.HopFilter
-	6,  // 5: genpin.v1.HopFilter.edge:type_name -> genpin.v1.Predicate
-	6,  // 6: genpin.v1.HopFilter.node:type_name -> genpin.v1.Predicate
-	6,  // 7: genpin.v1.Predicate.all_of:type_name -> genpin.v1.Predicate
-	6,  // 8: genpin.v1.Predicate.any_of:type_name -> genpin.v1.Predicate
-	6,  // 9: genpin.v1.Predicate.none_of:type_name -> genpin.v1.Predicate
-	0,  // 10: genpin.v1.Predicate.operator:type_name -> genpin.v1.Operator
-	1,  // 11: genpin.v1.Predicate.type:type_name -> genpin.v1.ValueType
-	9,  // 12: genpin.v1.Predicate.from_walk:type_name -> genpin.v1.WalkProperty
-	8,  // 13: genpin.v1.DocumentQuery.filters:type_name -> genpin.v1.LabelFilter
-	6,  // 14: genpin.v1.DocumentQuery.predicate:type_name -> genpin.v1.Predicate
-	9,  // 15: genpin.v1.LabelFilter.from_walk:type_name -> genpin.v1.WalkProperty
-	24, // 16: genpin.v1.GetContextResponse.staleness:type_name -> google.protobuf.Duration
-	24, // 17: genpin.v1.GetContextResponse.lease_duration:type_name -> google.protobuf.Duration
-	25, // 18: genpin.v1.GetContextResponse.publication_blocker:type_name -> genpin.v1.PublicationBlocker
-	11, // 19: genpin.v1.GetContextResponse.features:type_name -> genpin.v1.FeatureGroup
-	12, // 20: genpin.v1.GetContextResponse.walk:type_name -> genpin.v1.Walk
-	15, // 21: genpin.v1.GetContextResponse.documents:type_name -> genpin.v1.Document
-	26, // 22: genpin.v1.FeatureGroup.values:type_name -> google.protobuf.Struct
-	14, // 23: genpin.v1.Walk.start:type_name -> genpin.v1.Node
-	13, // 24: genpin.v1.Walk.steps:type_name -> genpin.v1.WalkStep
-	26, // 25: genpin.v1.WalkStep.edge_properties:type_name -> google.protobuf.Struct
-	14, // 26: genpin.v1.WalkStep.target:type_name -> genpin.v1.Node
-	26, // 27: genpin.v1.Node.properties:type_name -> google.protobuf.Struct
-	26, // 28: genpin.v1.Document.properties:type_name -> google.protobuf.Struct
-	17, // 29: genpin.v1.ContextRequestBatch.requests:type_name -> genpin.v1.ContextRequest
-	2,  // 30: genpin.v1.ContextRequest.request:type_name -> genpin.v1.GetContextRequest
-	19, // 31: genpin.v1.ContextResultBatch.results:type_name -> genpin.v1.ContextResult
-	10, // 32: genpin.v1.ContextResult.response:type_name -> genpin.v1.GetContextResponse
-	27, // 33: genpin.v1.ContextResult.error:type_name -> genpin.v1.Error
-	2,  // 34: genpin.v1.ReadService.GetContext:input_type -> genpin.v1.GetContextRequest
-	16, // 35: genpin.v1.ReadService.StreamContexts:input_type -> genpin.v1.ContextRequestBatch
-	20, // 36: genpin.v1.ReadService.WatchGenerations:input_type -> genpin.v1.WatchGenerationsRequest
-	28, // 37: genpin.v1.ReadService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	22, // 38: genpin.v1.ReadService.GetEndpoints:input_type -> genpin.v1.GetEndpointsRequest
-	10, // 39: genpin.v1.ReadService.GetContext:output_type -> genpin.v1.GetContextResponse
-	18, // 40: genpin.v1.ReadService.StreamContexts:output_type -> genpin.v1.ContextResultBatch
-	21, // 41: genpin.v1.ReadService.WatchGenerations:output_type -> genpin.v1.WatchGenerationsResponse
-	29, // 42: genpin.v1.ReadService.GetSchema:output_type -> genpin.v1.Schema
-	23, // 43: genpin.v1.ReadService.GetEndpoints:output_type -> genpin.v1.Endpoints
-	39, // [39:44] is the sub-list for method output_type
-	34, // [34:39] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	7,  // 1: genpin.v1.GetContextRequest.walk:type_name -> genpin.v1.WalkQuery
+	10, // 2: genpin.v1.GetContextRequest.documents:type_name -> genpin.v1.DocumentQuery
+	27, // 3: genpin.v1.GetContextRequest.max_staleness:type_name -> google.protobuf.Duration
+	4,  // 4: genpin.v1.FeatureQuery.entities:type_name -> genpin.v1.EntityReference
+	5,  // 5: genpin.v1.EntityReference.key:type_name -> genpin.v1.UniqueKey
+	8,  // 6: genpin.v1.WalkQuery.filters:type_name -> genpin.v1.HopFilter
+	5,  // 7: genpin.v1.WalkQuery.start_key:type_name -> genpin.v1.UniqueKey
+	9,  // 8: genpin.v1.HopFilter.edge:type_name -> genpin.v1.Predicate
+	9,  // 9: genpin.v1.HopFilter.node:type_name -> genpin.v1.Predicate
+	9,  // 10: genpin.v1.Predicate.all_of:type_name -> genpin.v1.Predicate
+	9,  // 11: genpin.v1.Predicate.any_of:type_name -> genpin.v1.Predicate
+	9,  // 12: genpin.v1.Predicate.none_of:type_name -> genpin.v1.Predicate
+	0,  // 13: genpin.v1.Predicate.operator:type_name -> genpin.v1.Operator
+	1,  // 14: genpin.v1.Predicate.type:type_name -> genpin.v1.ValueType
+	12, // 15: genpin.v1.Predicate.from_walk:type_name -> genpin.v1.WalkProperty
+	11, // 16: genpin.v1.DocumentQuery.filters:type_name -> genpin.v1.LabelFilter
+	9,  // 17: genpin.v1.DocumentQuery.predicate:type_name -> genpin.v1.Predicate
+	12, // 18: genpin.v1.LabelFilter.from_walk:type_name -> genpin.v1.WalkProperty
+	27, // 19: genpin.v1.GetContextResponse.staleness:type_name -> google.protobuf.Duration
+	27, // 20: genpin.v1.GetContextResponse.lease_duration:type_name -> google.protobuf.Duration
+	28, // 21: genpin.v1.GetContextResponse.publication_blocker:type_name -> genpin.v1.PublicationBlocker
+	14, // 22: genpin.v1.GetContextResponse.features:type_name -> genpin.v1.FeatureGroup
+	15, // 23: genpin.v1.GetContextResponse.walk:type_name -> genpin.v1.Walk
+	18, // 24: genpin.v1.GetContextResponse.documents:type_name -> genpin.v1.Document
+	6,  // 25: genpin.v1.GetContextResponse.keys:type_name -> genpin.v1.ResolvedKey
+	29, // 26: genpin.v1.FeatureGroup.values:type_name -> google.protobuf.Struct
+	17, // 27: genpin.v1.Walk.start:type_name -> genpin.v1.Node
+	16, // 28: genpin.v1.Walk.steps:type_name -> genpin.v1.WalkStep
+	29, // 29: genpin.v1.WalkStep.edge_properties:type_name -> google.protobuf.Struct
+	17, // 30: genpin.v1.WalkStep.target:type_name -> genpin.v1.Node
+	29, // 31: genpin.v1.Node.properties:type_name -> google.protobuf.Struct
+	29, // 32: genpin.v1.Document.properties:type_name -> google.protobuf.Struct
+	20, // 33: genpin.v1.ContextRequestBatch.requests:type_name -> genpin.v1.ContextRequest
+	2,  // 34: genpin.v1.ContextRequest.request:type_name -> genpin.v1.GetContextRequest
+	22, // 35: genpin.v1.ContextResultBatch.results:type_name -> genpin.v1.ContextResult
+	13, // 36: genpin.v1.ContextResult.response:type_name -> genpin.v1.GetContextResponse
+	30, // 37: genpin.v1.ContextResult.error:type_name -> genpin.v1.Error
+	2,  // 38: genpin.v1.ReadService.GetContext:input_type -> genpin.v1.GetContextRequest
+	19, // 39: genpin.v1.ReadService.StreamContexts:input_type -> genpin.v1.ContextRequestBatch
+	23, // 40: genpin.v1.ReadService.WatchGenerations:input_type -> genpin.v1.WatchGenerationsRequest
+	31, // 41: genpin.v1.ReadService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	25, // 42: genpin.v1.ReadService.GetEndpoints:input_type -> genpin.v1.GetEndpointsRequest
+	13, // 43: genpin.v1.ReadService.GetContext:output_type -> genpin.v1.GetContextResponse
+	21, // 44: genpin.v1.ReadService.StreamContexts:output_type -> genpin.v1.ContextResultBatch
+	24, // 45: genpin.v1.ReadService.WatchGenerations:output_type -> genpin.v1.WatchGenerationsResponse
+	32, // 46: genpin.v1.ReadService.GetSchema:output_type -> genpin.v1.Schema
+	26, // 47: genpin.v1.ReadService.GetEndpoints:output_type -> genpin.v1.Endpoints
+	43, // [43:48] is the sub-list for method output_type
+	38, // [38:43] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_read_proto_init() }
@@ -1926,13 +2174,14 @@ func file_genpin_v1_read_proto_init() {
 		return
 	}
 	file_genpin_v1_common_proto_init()
+	file_genpin_v1_read_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_read_proto_rawDesc), len(file_genpin_v1_read_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,8 @@ type Answer struct {
 type answerParser struct {
 	dataset  *source.Dataset
 	customer uint32
+	// keyEntityID is the entity of GetContextResponse.keys.
+	keyEntityID []byte
 
 	answer                            Answer
 	features, start, steps, documents []item
@@ -48,6 +50,9 @@ func observe(dataset *source.Dataset, query source.Query, encodedResponse []byte
 	p.parseResponse(fieldReader{rest: encodedResponse, isMalformed: &p.isMalformed})
 	if p.isMalformed {
 		return p.answer, nil, errors.New("the response is not valid protobuf")
+	}
+	if query.HasKey && string(p.keyEntityID) != source.NewKey(source.KindCustomer, query.Customer, 0, 0).FormatID() {
+		p.fail("the unique key of customer %d names %q", query.Customer, p.keyEntityID)
 	}
 	o := observationPool.Get().(*observation)
 	*o = observation{
@@ -94,6 +99,16 @@ func (p *answerParser) parseResponse(fields fieldReader) {
 			p.parseWalk(fields.enter())
 		case 9<<tagShift | bytesType:
 			p.parseDocument(fields.enter())
+		case 12<<tagShift | bytesType:
+			p.parseKey(fields.enter())
+		}
+	}
+}
+
+func (p *answerParser) parseKey(fields fieldReader) {
+	for fields.next() {
+		if fields.tag == 3<<tagShift|bytesType {
+			p.keyEntityID = fields.bytes
 		}
 	}
 }

@@ -57,6 +57,13 @@ func (f *fixture) recordWithPredicates(plantError func(response, unfiltered *gen
 
 // Each history breaks the promise that starts its name.
 var brokenHistories = map[string]func(f *fixture){
+	"P2 a unique key names another customer": func(f *fixture) {
+		query := f.drawQuery(1)
+		query.HasKey = true
+		response := f.answerAt(query, openGeneration)
+		response.Keys = []*genpinv1.ResolvedKey{{EntityId: source.NewKey(source.KindCustomer, 2, 0, 0).FormatID()}}
+		f.record(Read{Query: query}, response)
+	},
 	"P1 an acknowledged write is lost": func(f *fixture) {
 		query := f.drawQuery(f.commitUntil(isFeaturePut).Key.Index())
 		f.record(Read{Query: query, IsReadBack: true}, f.answer(query, f.generation, f.snapshots[openGeneration]))

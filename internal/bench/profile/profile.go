@@ -90,6 +90,8 @@ type ReadMix struct {
 	BoundedShare float64 `yaml:"bounded_share"`
 	// PredicateShare is a share of the reads of every kind.
 	PredicateShare float64 `yaml:"predicate_share"`
+	// KeyShare is the share of the reads of every kind that name their customer by a unique key.
+	KeyShare float64 `yaml:"key_share"`
 	// SessionShare is a share of the default reads.
 	SessionShare float64       `yaml:"session_share"`
 	MaxLeaseAge  time.Duration `yaml:"max_lease_age"`
@@ -270,6 +272,7 @@ func (p *Profile) validate() error {
 		checkRange("read_mix.lease_share", mix.LeaseShare, 0, 1),
 		checkRange("read_mix.filter_share", mix.FilterShare, 0, math.Nextafter(1-mix.LeaseShare, 2)),
 		checkRange("read_mix.bounded_share", mix.BoundedShare, 0, math.Nextafter(1-mix.LeaseShare-mix.FilterShare, 2)),
+		checkRange("read_mix.key_share", mix.KeyShare, 0, 1),
 		checkRange("read_mix.predicate_share", mix.PredicateShare, 0, 1),
 		checkRange("read_mix.session_share", mix.SessionShare, 0, 1),
 		checkRange("read_mix.max_lease_age", mix.MaxLeaseAge, 0, time.Minute),

@@ -24,6 +24,9 @@ func (d *Dataset) BuildSchema() *genpinv1.Schema {
 		}
 		schema.FeatureGroups = append(schema.FeatureGroups, group)
 	}
+	if d.hasPhoneKeys() {
+		schema.UniqueKeys = []*genpinv1.UniqueKeySchema{{Name: phoneKeyName}}
+	}
 	return schema
 }
 
@@ -109,8 +112,10 @@ type Query struct {
 	// HasPredicates leaves out the nodes that IsFilteredOut names, restricts the documents as HasFilter does, and
 	// excludes those of ExcludedCategory.
 	HasPredicates bool
-	OmitText      bool
-	Vector        VectorID
+	// HasKey names the customer by its unique key.
+	HasKey   bool
+	OmitText bool
+	Vector   VectorID
 	// SkippedStepCount is the number of steps on the earlier pages of the walk.
 	SkippedStepCount int
 }
@@ -164,6 +169,9 @@ func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetC
 			buffer.documents.Filters = modelFilters
 		}
 		buffer.request.Documents = &buffer.documents
+	}
+	if query.HasKey {
+		replaceIDsByKey(&buffer.request, query.Customer)
 	}
 	return &buffer.request
 }

@@ -59,6 +59,8 @@ type ColumnUse struct {
 	Mapping string
 	// IDColumns make up the item's key. Columns holds these and all others.
 	IDColumns, Columns []string
+	// UniqueColumns are those of IDColumns under which the item is stored. No two rows may agree in them.
+	UniqueColumns []string
 	// VectorColumn is empty unless the item is a document.
 	VectorColumn string
 }
@@ -205,6 +207,7 @@ func (b *Binding) ListColumnUses() []ColumnUse {
 	var uses []ColumnUse
 	for _, item := range b.items {
 		use := ColumnUse{Mapping: item.String(), IDColumns: listNames(slices.Concat(item.idIndexes...)), Columns: listNames(item.usedIndexes)}
+		use.UniqueColumns = listNames(slices.Concat(item.idIndexes[:item.countStoredTemplates()]...))
 		if item.kind == documentKind {
 			use.VectorColumn = item.document.Vector
 		}
@@ -222,6 +225,8 @@ func (b *Binding) ExtendSchema(current *genpinv1.Schema) (*genpinv1.Schema, erro
 		case featureKind:
 			addition.FeatureGroups = []*genpinv1.FeatureGroupSchema{{Name: item.name}}
 			addition.FeatureGroups[0].Columns, err = b.listFeatureColumns(item, schema.NewIndex(current).GetGroup(item.name))
+		case uniqueKeyKind:
+			addition.UniqueKeys = []*genpinv1.UniqueKeySchema{{Name: item.name}}
 		case documentKind:
 			addition.Documents = &genpinv1.DocumentSchema{Dimension: b.getDimension(item), Metric: metricByName[item.document.Metric]}
 		}

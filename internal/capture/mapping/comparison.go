@@ -161,6 +161,9 @@ func CheckComparedTypes(bindings []*Binding) error {
 
 func (b *Binding) addPlaceholders(groupByPlaceholder map[string]columnGroup, item *boundItem) error {
 	for position, id := range item.templates {
+		if item.kind == uniqueKeyKind && position == 0 {
+			continue // The value is not an id.
+		}
 		for placeholder, columnIndex := range item.idIndexes[position] {
 			key := fmt.Sprint(placeholder, " ", id.getShape())
 			column := b.getComparedColumn(columnIndex)

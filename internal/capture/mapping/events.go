@@ -170,7 +170,7 @@ func (b *Binding) formatKey(item *boundItem, values []Value) itemKey {
 	}
 	key.invalidErr = checkReservation(item.reservedKeys, Key{item.kind, item.name, key.ids}.GetStoredKey(), &item.templates[0])
 	if key.invalidErr != nil {
-		key.ids[len(item.templates)-1] = b.formatSurrogateID(item, values)
+		key.ids[item.countStoredTemplates()-1] = b.formatSurrogateID(item, values)
 	}
 	return key
 }
@@ -184,6 +184,8 @@ func (m *boundItem) newDelete(key itemKey) *genpinv1.Event {
 		event.Change = &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: id}}
 	case edgeKind:
 		event.Change = &genpinv1.Event_DeleteEdge{DeleteEdge: &genpinv1.DeleteEdge{SourceId: id, Type: m.name, TargetId: key.ids[1]}}
+	case uniqueKeyKind:
+		event.Change = &genpinv1.Event_DeleteKey{DeleteKey: &genpinv1.DeleteKey{Name: m.name, Value: id}}
 	case documentKind:
 		event.Change = &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: id}}
 	}
@@ -328,6 +330,8 @@ func (s rowSource) newPut() (*genpinv1.Event, error) {
 		put := &genpinv1.PutEdge{SourceId: id, Type: s.item.name, TargetId: s.key.ids[1]}
 		put.Properties, err = s.newProperties()
 		event.Change = &genpinv1.Event_PutEdge{PutEdge: put}
+	case uniqueKeyKind:
+		event.Change = &genpinv1.Event_PutKey{PutKey: &genpinv1.PutKey{Name: s.item.name, Value: id, EntityId: s.key.ids[1]}}
 	case documentKind:
 		put := &genpinv1.PutDocument{Id: id}
 		err = s.visitValue(s.item.vectorIndex, func(text []byte) (err error) {

@@ -48,6 +48,7 @@ type Table struct {
 	Features  []featureMapping  `yaml:"features"`
 	Nodes     []nodeMapping     `yaml:"nodes"`
 	Edges     []edgeMapping     `yaml:"edges"`
+	Keys      []keyMapping      `yaml:"keys"`
 	Documents []documentMapping `yaml:"documents"`
 	OnInvalid string            `yaml:"on_invalid"`
 
@@ -80,6 +81,12 @@ type edgeMapping struct {
 	Rename     map[string]string `yaml:"rename"`
 }
 
+type keyMapping struct {
+	Name   string   `yaml:"name"`
+	Value  template `yaml:"value"`
+	Entity template `yaml:"entity"`
+}
+
 type documentMapping struct {
 	ID         template          `yaml:"id"`
 	Text       string            `yaml:"text"`
@@ -95,13 +102,15 @@ type documentMapping struct {
 type itemKind string
 
 const (
-	featureKind  itemKind = "features"
-	nodeKind     itemKind = "nodes"
-	edgeKind     itemKind = "edges"
-	documentKind itemKind = "documents"
+	featureKind itemKind = "features"
+	nodeKind    itemKind = "nodes"
+	edgeKind    itemKind = "edges"
+	// uniqueKeyKind has two templates like an edge, but the second, the entity, is not part of the stored key.
+	uniqueKeyKind itemKind = "keys"
+	documentKind  itemKind = "documents"
 )
 
-// itemMapping is the common form of the four kinds of mapping.
+// itemMapping is the common form of the kinds of mapping.
 type itemMapping struct {
 	kind      itemKind
 	name      string     // the group or type
@@ -253,13 +262,16 @@ func (t *Table) complete() error {
 	for _, m := range t.Edges {
 		t.items = append(t.items, itemMapping{kind: edgeKind, name: m.Type, templates: []template{m.Source, m.Target}, selection: m.Properties, rename: m.Rename})
 	}
+	for _, m := range t.Keys {
+		t.items = append(t.items, itemMapping{kind: uniqueKeyKind, name: m.Name, templates: []template{m.Value, m.Entity}})
+	}
 	for _, m := range t.Documents {
 		t.items = append(t.items, itemMapping{kind: documentKind, templates: []template{m.ID}, selection: m.Labels, rename: m.Rename, document: m})
 	}
 	t.OnInvalid = cmp.Or(t.OnInvalid, policyMark)
 	switch {
 	case len(t.items) == 0:
-		return errors.New("expected at least one of features, nodes, edges and documents")
+		return errors.New("expected at least one of features, nodes, edges, keys and documents")
 	case !slices.Contains([]string{policyMark, policyOmit, policyStop}, t.OnInvalid):
 		return fmt.Errorf("on_invalid %q must be mark, omit or stop", t.OnInvalid)
 	}
@@ -281,6 +293,9 @@ func (m *itemMapping) check() error {
 		}
 	case edgeKind:
 		idKeys = []string{"source", "target"}
+	case uniqueKeyKind:
+		nameKey = "name"
+		idKeys = []string{"value", "entity"}
 	case documentKind:
 		if m.document.Vector == "" {
 			return errors.New("vector must name a column")
@@ -305,13 +320,21 @@ func (m *itemMapping) check() error {
 	return nil
 }
 
+// countStoredTemplates returns how many of the first templates give the key under which the item is stored.
+func (m *itemMapping) countStoredTemplates() int {
+	if m.kind == uniqueKeyKind {
+		return 1
+	}
+	return len(m.templates)
+}
+
 // getKeySpace returns equal strings for two mappings whose keys differ only in the columns that fill them.
 func (m *itemMapping) getKeySpace() string {
 	parts := []string{string(m.kind)}
 	if m.kind != nodeKind { // A node's type is not part of its key.
 		parts = append(parts, m.name)
 	}
-	for _, id := range m.templates {
+	for _, id := range m.templates[:m.countStoredTemplates()] {
 		parts = append(parts, id.getShape())
 	}
 	return strings.Join(parts, "\x00")

@@ -83,6 +83,9 @@ func ReserveKeys(bindings []*Binding) error {
 				if other.Kind == nodeKind {
 					other.Name = "" // Nodes of different types share their ids.
 				}
+				if other.Kind == uniqueKeyKind {
+					other.Patterns[1] = "" // A value has one entity.
+				}
 				reserved = append(reserved, other)
 			}
 		}
@@ -176,6 +179,8 @@ func GetItemKey(store genpinv1.Store, item *genpinv1.Item) Key {
 		return Key{featureKind, item.Group, ids}
 	case store == genpinv1.Store_STORE_DOCUMENT:
 		return Key{documentKind, "", ids}
+	case item.KeyName != "":
+		return Key{uniqueKeyKind, item.KeyName, ids}
 	case item.EdgeType != "":
 		return Key{edgeKind, item.EdgeType, ids}
 	}
@@ -192,11 +197,13 @@ func (k Key) newItem() *genpinv1.Item {
 		item.NodeType = k.name
 	case edgeKind:
 		item.EdgeType = k.name
+	case uniqueKeyKind:
+		item.KeyName = k.name
 	}
 	return item
 }
 
-// GetPutKey returns the key that a put or a mark writes, with the name left out for a node, whose type is not part of its key.
+// GetPutKey returns the key that a put or a mark writes, without a node's type and a unique key's entity.
 func GetPutKey(event *genpinv1.Event) Key {
 	switch change := event.Change.(type) {
 	case *genpinv1.Event_PutFeatures:
@@ -205,6 +212,8 @@ func GetPutKey(event *genpinv1.Event) Key {
 		return Key{nodeKind, "", [2]string{change.PutNode.Id}}
 	case *genpinv1.Event_PutEdge:
 		return Key{edgeKind, change.PutEdge.Type, [2]string{change.PutEdge.SourceId, change.PutEdge.TargetId}}
+	case *genpinv1.Event_PutKey:
+		return Key{uniqueKeyKind, change.PutKey.Name, [2]string{change.PutKey.Value}}
 	case *genpinv1.Event_MarkInvalid:
 		return GetItemKey(change.MarkInvalid.Store, change.MarkInvalid.Item).GetStoredKey()
 	}
@@ -215,6 +224,9 @@ func GetPutKey(event *genpinv1.Event) Key {
 func (k Key) GetStoredKey() Key {
 	if k.kind == nodeKind {
 		k.name = ""
+	}
+	if k.kind == uniqueKeyKind {
+		k.ids[1] = ""
 	}
 	return k
 }

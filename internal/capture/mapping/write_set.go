@@ -15,6 +15,9 @@ func (f *File) GetWriteSet() *genpinv1.WriteSet {
 		for _, edge := range table.Edges {
 			writeSet.EdgeTypes = append(writeSet.EdgeTypes, edge.Type)
 		}
+		for _, key := range table.Keys {
+			writeSet.UniqueKeys = append(writeSet.UniqueKeys, key.Name)
+		}
 		writeSet.Nodes = writeSet.Nodes || len(table.Nodes) > 0
 		writeSet.Documents = writeSet.Documents || len(table.Documents) > 0
 	}

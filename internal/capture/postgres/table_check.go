@@ -33,9 +33,9 @@ func (t *sourceTable) check() error {
 		}
 	}
 	for _, use := range t.binding.ListColumnUses() {
-		if t.findUniqueKey(use.IDColumns) == 0 {
+		if t.findUniqueKey(use.UniqueColumns) == 0 {
 			return t.Errorf("%s: the columns %q do not include a primary key or unique constraint that is not deferrable, "+
-				"so two rows could give the same item", use.Mapping, use.IDColumns)
+				"so two rows could give the same item", use.Mapping, use.UniqueColumns)
 		}
 	}
 	if t.root.kind == partitionedKind {

@@ -61,7 +61,7 @@ func (t *sourceTable) getVersion(p *publication) tableVersion {
 		definition = append(definition, used.oid, used.format)
 	}
 	for _, use := range t.binding.ListColumnUses() {
-		definition = append(definition, t.findUniqueKey(use.IDColumns))
+		definition = append(definition, t.findUniqueKey(use.UniqueColumns))
 		// Without the previous vector, the slot's rows count as having had a document, so the column must never have
 		// allowed NULL.
 		if use.VectorColumn != "" && t.assumesDocument(use.VectorColumn) {

@@ -36,6 +36,7 @@ const (
 	filterPart
 	searchPart
 	bodyPart
+	keyPart
 	partCount
 )
 
@@ -93,9 +94,10 @@ type attempt struct {
 	features []byte
 	// hasFeatureMark is set if a row of features is the mark of an invalid item.
 	hasFeatureMark bool
-	// lastGroup is the name of the last group in features, if the scan goes on.
-	lastGroup []byte
-	walker    walk.Walker
+	entities       []featureEntity
+	// unmergedFeatureBytes is the size of the features of entities.
+	unmergedFeatureBytes int
+	walker               walk.Walker
 	// pageParts precede walker.Page in a large page.
 	pageParts [][]byte
 	// filterWalker is nil until a read needs it, which few do.
@@ -117,9 +119,19 @@ func (r *Read) Start(generation uint64, stores Stores, workspace *Workspace) *ap
 	if err := r.chargeWork(r.estimateRequestWork()); err != nil {
 		return err
 	}
-	if r.hasFeatures {
-		r.lastGroup = r.lastGroup[:0]
-		r.requestFeatures(initialByteLimit)
+	if len(r.keys) > 0 {
+		r.requestKeys()
+		return nil
+	}
+	return r.startQueries()
+}
+
+// startQueries starts the queries that do not wait for the walk. The keys must have been resolved.
+func (r *Read) startQueries() *apierror.Error {
+	if r.hasFeatures && !hasWalkReference(r.featureQuery.Entities) {
+		if err := r.startFeatures(); err != nil {
+			return err
+		}
 	}
 	if r.hasWalk {
 		if err := r.startWalks(); err != nil {
@@ -175,7 +187,9 @@ func (r *Read) AddResult(query Query, result []byte) *apierror.Error {
 	}
 	switch query.part {
 	case featurePart:
-		return r.addFeatures(decoded)
+		return r.addFeatures(int(query.index), decoded)
+	case keyPart:
+		return r.addKeyResult(int(query.index), decoded)
 	case bodyPart:
 		return r.addBody(int(query.index), decoded)
 	}

@@ -9,48 +9,111 @@ import (
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
 
-// requestFeatures reads the selected groups, or else all groups after lastGroup.
-func (r *Read) requestFeatures(byteLimit int) {
-	lookup := &r.workspace.lookup
-	*lookup = storewire.Lookup{Key: getBytes(r.featureQuery.EntityId), Subkeys: r.featureQuery.Groups, ByteLimit: byteLimit}
-	if len(lookup.Subkeys) == 0 {
-		lookup.ScanLimit = limits.MaxFeatureGroups
-		lookup.ScanAfter = r.lastGroup
-	}
-	r.addLookup(featurePart, 0, genpinv1.Store_STORE_FEATURE, lookup)
+// featureEntity is the state of one entity's lookups. Its index in attempt.entities is that of their queries.
+type featureEntity struct {
+	id string
+	// lastGroup is the name of the last group that was read, if the scan goes on.
+	lastGroup []byte
+	// features is the entity's part of attempt.features until all entities are read. The first one writes there directly.
+	features []byte
 }
 
-func (r *Read) addFeatures(result *storewire.LookupResult) *apierror.Error {
+// startFeatures requests the rows of each entity. See listEntityIDs for when it may be called.
+func (r *Read) startFeatures() *apierror.Error {
+	if len(r.featureQuery.Entities) == 0 {
+		r.entities = append(r.entities, featureEntity{id: r.featureQuery.EntityId})
+	}
+	for _, id := range r.listEntityIDs(r.featureQuery.Entities) {
+		r.entities = append(r.entities, featureEntity{id: id})
+	}
+	if len(r.entities) > limits.MaxEntities {
+		return apierror.NewLimitExceeded(entitiesField, len(r.entities), limits.MaxEntities, "entities")
+	}
+	for index := range r.entities {
+		r.requestFeatures(index, initialByteLimit)
+	}
+	return nil
+}
+
+// requestFeatures reads the selected groups of r.entities[index], or else all groups after its lastGroup.
+func (r *Read) requestFeatures(index, byteLimit int) {
+	entity := &r.entities[index]
+	lookup := &r.workspace.lookup
+	*lookup = storewire.Lookup{Key: getBytes(entity.id), Subkeys: r.featureQuery.Groups, ByteLimit: byteLimit}
+	if len(lookup.Subkeys) == 0 {
+		lookup.ScanLimit = limits.MaxFeatureGroups
+		lookup.ScanAfter = entity.lastGroup
+	}
+	r.addLookup(featurePart, index, genpinv1.Store_STORE_FEATURE, lookup)
+}
+
+func (r *Read) addFeatures(index int, result *storewire.LookupResult) *apierror.Error {
 	if result.RequiredBytes > limits.MaxResponseBytes {
 		return errResponseTooLarge
 	}
 	if result.RequiredBytes > 0 {
-		return r.continueFeatures(result.RequiredBytes)
+		return r.continueFeatures(index, result.RequiredBytes)
 	}
-	for _, row := range result.Rows {
-		// The mark of a group that the schema has dropped does not fail the read.
-		r.hasFeatureMark = r.hasFeatureMark || storewire.IsMark(row.Value)
-		features, start := wire.BeginLargeField(r.features, fieldnumber.GetContextResponseFeatures)
-		features = wire.AppendBytes(features, fieldnumber.FeatureGroupName, row.Subkey)
-		features = wire.AppendVarint(features, fieldnumber.FeatureGroupWrittenGeneration, row.Generation)
-		features = wire.AppendBytes(features, fieldnumber.FeatureGroupPackedRow, row.Value)
-		wire.EndLargeField(features, start)
-		r.features = features
+	entity := &r.entities[index]
+	if index == 0 {
+		r.features = r.appendRows(r.features, entity.id, result)
+	} else {
+		r.unmergedFeatureBytes -= len(entity.features)
+		entity.features = r.appendRows(entity.features, entity.id, result)
+		r.unmergedFeatureBytes += len(entity.features)
 	}
-	if err := r.checkResponseSize(); err != nil || !result.HasMore {
+	if err := r.checkResponseSize(); err != nil {
 		return err
+	}
+	if !result.HasMore {
+		r.mergeFeatures()
+		return nil
 	}
 	if len(result.Rows) == 0 || len(r.featureQuery.Groups) > 0 {
 		return ErrProtocol
 	}
-	r.lastGroup = append(r.lastGroup[:0], result.Rows[len(result.Rows)-1].Subkey...)
-	return r.continueFeatures(max(len(r.features), initialByteLimit))
+	entity.lastGroup = append(entity.lastGroup[:0], result.Rows[len(result.Rows)-1].Subkey...)
+	receivedBytes := len(entity.features)
+	if index == 0 {
+		receivedBytes = len(r.features)
+	}
+	return r.continueFeatures(index, max(receivedBytes, initialByteLimit))
 }
 
-func (r *Read) continueFeatures(byteLimit int) *apierror.Error {
+// appendRows appends a GetContextResponse.features field for each row of result.
+func (r *Read) appendRows(features []byte, entityID string, result *storewire.LookupResult) []byte {
+	for _, row := range result.Rows {
+		// The mark of a group that the schema has dropped does not fail the read.
+		r.hasFeatureMark = r.hasFeatureMark || storewire.IsMark(row.Value)
+		var start int
+		features, start = wire.BeginLargeField(features, fieldnumber.GetContextResponseFeatures)
+		features = wire.AppendBytes(features, fieldnumber.FeatureGroupName, row.Subkey)
+		features = wire.AppendVarint(features, fieldnumber.FeatureGroupWrittenGeneration, row.Generation)
+		features = wire.AppendBytes(features, fieldnumber.FeatureGroupPackedRow, row.Value)
+		if len(r.featureQuery.Entities) > 0 {
+			features = wire.AppendBytes(features, fieldnumber.FeatureGroupEntityID, entityID)
+		}
+		wire.EndLargeField(features, start)
+	}
+	return features
+}
+
+// mergeFeatures completes r.features, in the order of the entities, once the last lookup has been answered.
+func (r *Read) mergeFeatures() {
+	if r.pendingCounts[featurePart] > 0 {
+		return
+	}
+	for index := range r.entities {
+		r.features = append(r.features, r.entities[index].features...)
+		r.entities[index].features = nil
+	}
+	r.unmergedFeatureBytes = 0
+}
+
+func (r *Read) continueFeatures(index, byteLimit int) *apierror.Error {
 	if err := r.checkWork(byteLimit); err != nil {
 		return err
 	}
-	r.requestFeatures(byteLimit)
+	r.requestFeatures(index, byteLimit)
 	return nil
 }

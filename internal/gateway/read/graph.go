@@ -34,7 +34,13 @@ func (r *Read) getWalker(p part) *walk.Walker {
 }
 
 func (r *Read) startWalks() *apierror.Error {
-	query := walk.Query{StartID: r.walkQuery.StartNodeId, EdgeTypes: r.walkQuery.EdgeTypes, Filters: r.walkFilters, Collectors: r.collectors}
+	startID := r.getStartID()
+	if r.walkQuery.StartKey != nil && r.walkQuery.PageToken != "" {
+		if err := r.decodeCursor(startID); err != nil {
+			return err
+		}
+	}
+	query := walk.Query{StartID: startID, EdgeTypes: r.walkQuery.EdgeTypes, Filters: r.walkFilters, Collectors: r.collectors}
 	if len(r.collectors) > 0 && r.getCollectingPart() == filterPart {
 		r.filterWalker = new(walk.Walker)
 		if err := r.startWalk(filterPart, query); err != nil {
@@ -53,7 +59,8 @@ func (r *Read) startWalk(p part, query walk.Query) *apierror.Error {
 	walker.Start(query, &workspace.vertices)
 	walker.SetRoundBytes(min(workspace.MaxWorkBytes/roundShareDivisor, maxRoundBytes))
 	startID := getBytes(query.StartID)
-	if !query.Filters.FitsHostWalk() || !r.stores.CanRunWalk(startID) {
+	fitsHostWalk := query.Filters.FitsHostWalk() && !query.CollectsIDs() && query.StartID != absentNodeID
+	if !fitsHostWalk || !r.stores.CanRunWalk(startID) {
 		return r.advanceWalk(p)
 	}
 	workspace.message = walker.AppendHostRequest(workspace.message[:0], r.Generation)
@@ -93,7 +100,7 @@ func (r *Read) Resume() *apierror.Error {
 	return r.advanceWalk(r.suspendedPart)
 }
 
-// advanceWalk requests the walk's next round, or at its end starts the search that waits for it.
+// advanceWalk requests the walk's next round, or at its end starts the queries that wait for it.
 func (r *Read) advanceWalk(p part) *apierror.Error {
 	walker := r.getWalker(p)
 	lookupCount, err := walker.Advance()
@@ -134,7 +141,12 @@ func (r *Read) finishWalk(p part) *apierror.Error {
 	if err := r.checkResponseSize(); err != nil || len(r.collectors) == 0 || p != r.getCollectingPart() {
 		return err
 	}
-	if r.hasEmptyFilter() {
+	if hasWalkReference(r.featureQuery.Entities) {
+		if err := r.startFeatures(); err != nil {
+			return err
+		}
+	}
+	if !r.hasDocuments || r.hasEmptyFilter() {
 		return nil
 	}
 	labelBytes := r.countPredicateBytes(r.getWalker(p))

@@ -5,6 +5,7 @@
 package read
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -146,6 +147,8 @@ func (r *Read) Release() {
 func (r *Read) DiscardResults() {
 	r.features = wire.Recycle(r.features, maxPooledBufferBytes)
 	r.walker.DiscardPage(maxPooledBufferBytes)
+	r.entities = slices.Delete(r.entities, 0, len(r.entities))
+	r.unmergedFeatureBytes = 0
 	r.pageParts = nil
 	r.filterWalker = nil
 	r.documents.reset()

@@ -34,6 +34,10 @@ type request struct {
 	maxStaleness                       durationpb.Duration
 	cursor                             [][]byte
 	readSet                            sourcelag.ReadSet
+	// keys has each distinct unique key of the queries.
+	keys []requestedKey
+	// pagePayload is that of the page token. It is decoded into cursor once the start of the walk is known.
+	pagePayload []byte
 	// walkFilters is nil if the walk has none.
 	walkFilters    *walk.Filters
 	predicateSizes predicate.SizeChecker
@@ -73,6 +77,9 @@ func (r *Read) decodeRequest() *apierror.Error {
 		switch fields.Number {
 		case fieldnumber.GetContextRequestFeatures:
 			r.hasFeatures = true
+			if err := r.checkEntityCount(fields.Bytes); err != nil {
+				return err
+			}
 			err = r.featureQuery.UnmarshalVTUnsafe(fields.Bytes)
 		case fieldnumber.GetContextRequestWalk:
 			r.hasWalk = true
@@ -150,7 +157,7 @@ func (r *request) checkFeatureQuery() *apierror.Error {
 		return nil
 	}
 	query := &r.featureQuery
-	if err := cmp.Or(schema.CheckID("features.entity_id", query.EntityId), checkNames("features.groups", query.Groups, limits.MaxFeatureGroups)); err != nil {
+	if err := cmp.Or(r.checkEntities(), checkNames("features.groups", query.Groups, limits.MaxFeatureGroups)); err != nil {
 		return err
 	}
 	slices.Sort(query.Groups)
@@ -167,7 +174,7 @@ func (r *request) checkWalkQuery() *apierror.Error {
 		return apierror.NewLimitExceeded("walk.page_size", int(query.PageSize), limits.MaxPageSize, "steps")
 	}
 	query.PageSize = cmp.Or(query.PageSize, limits.DefaultPageSize)
-	err := cmp.Or(schema.CheckID("walk.start_node_id", query.StartNodeId), checkNames("walk.edge_types", query.EdgeTypes, limits.MaxWalkHops))
+	err := cmp.Or(r.checkWalkStart(), checkNames("walk.edge_types", query.EdgeTypes, limits.MaxWalkHops))
 	if err != nil {
 		return err
 	}
@@ -302,6 +309,15 @@ func (r *Read) decodeSessionToken() (highest uint64, _ *apierror.Error) {
 	return highest, nil
 }
 
+// decodeCursor sets r.cursor from the page token, which must belong to the walk from startID.
+func (r *request) decodeCursor(startID string) *apierror.Error {
+	var err error
+	if r.cursor, err = walk.DecodeCursor(r.pagePayload, startID, r.walkQuery.EdgeTypes, r.walkFilters); err != nil {
+		return apierror.NewInvalidField("walk.page_token", r.walkQuery.PageToken, "%v", err)
+	}
+	return nil
+}
+
 func (r *Read) decodeTokens() *apierror.Error {
 	pageToken := r.walkQuery.PageToken
 	session, sessionErr := r.decodeSessionToken()
@@ -314,9 +330,11 @@ func (r *Read) decodeTokens() *apierror.Error {
 		if lease != 0 && lease != page {
 			return apierror.NewInvalidField("walk.page_token", pageToken, "it holds generation %d, but lease_token holds %d", page, lease)
 		}
-		var err error
-		if r.cursor, err = walk.DecodeCursor(pagePayload, r.walkQuery.StartNodeId, r.walkQuery.EdgeTypes, r.walkFilters); err != nil {
-			return apierror.NewInvalidField("walk.page_token", pageToken, "%v", err)
+		r.pagePayload = pagePayload
+		if r.walkQuery.StartKey == nil {
+			if err := r.decodeCursor(r.walkQuery.StartNodeId); err != nil {
+				return err
+			}
 		}
 		lease = page
 	}

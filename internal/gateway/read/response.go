@@ -37,7 +37,8 @@ var ResponseFormat = wire.NewJSONFormat((&genpinv1.GetContextResponse{}).ProtoRe
 
 // getPayloadSize returns about the size of the response.
 func (r *Read) getPayloadSize() int {
-	return responseOverheadBytes + len(r.features) + r.walker.GetPageSize() + r.documents.bodyBytes + hitOverheadBytes*len(r.documents.hits)
+	return responseOverheadBytes + r.getKeysSize() + len(r.features) + r.unmergedFeatureBytes +
+		r.walker.GetPageSize() + r.documents.bodyBytes + hitOverheadBytes*len(r.documents.hits)
 }
 
 // IsQuickToEncode reports whether Complete has nothing to do.
@@ -115,6 +116,9 @@ func (w *featureRewriter) encodeGroups(index *schema.Index, features []byte) err
 		destination = wire.AppendVarint(destination, fieldnumber.FeatureGroupWrittenGeneration, stored.writtenGeneration)
 		destination, valuesStart = wire.BeginField(destination, w.valuesField)
 		destination = wire.EndField(w.appendValues(destination, group.Columns, w.cells), valuesStart)
+		if len(stored.entityID) > 0 {
+			destination = wire.AppendBytes(destination, fieldnumber.FeatureGroupEntityID, stored.entityID)
+		}
 		destination = wire.EndField(destination, start)
 	}
 	w.encoded = destination
@@ -140,6 +144,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 	if r.Grant.Blocker != nil {
 		destination = wire.AppendMessage(destination, fieldnumber.GetContextResponsePublicationBlocker, r.Grant.Blocker)
 	}
+	destination = r.appendKeys(destination)
 	destination = r.appendFeatures(destination)
 	if r.hasWalk {
 		var pageToken []byte

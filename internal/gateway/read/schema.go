@@ -94,6 +94,11 @@ func (r *request) checkAgainstSchema(index *schema.Index) *apierror.Error {
 			return err
 		}
 	}
+	for _, key := range r.keys {
+		if err := index.CheckUniqueKey(key.field+".name", key.Name); err != nil {
+			return err
+		}
+	}
 	for _, name := range r.walkQuery.EdgeTypes {
 		if err := index.CheckEdgeType("walk.edge_types", name); err != nil {
 			return err
@@ -130,6 +135,7 @@ type storedGroup struct {
 	name              []byte
 	writtenGeneration uint64
 	packedRow         []byte
+	entityID          []byte
 }
 
 func decodeStoredGroup(encoded []byte) (stored storedGroup) {
@@ -141,6 +147,8 @@ func decodeStoredGroup(encoded []byte) (stored storedGroup) {
 			stored.writtenGeneration = fields.Integer
 		case fieldnumber.FeatureGroupPackedRow:
 			stored.packedRow = fields.Bytes
+		case fieldnumber.FeatureGroupEntityID:
+			stored.entityID = fields.Bytes
 		}
 	}
 	return stored

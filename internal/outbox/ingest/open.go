@@ -26,6 +26,7 @@ func CheckOpen(request *genpinv1.OpenStreamRequest) error {
 	}
 	return cmp.Or(sourcelag.CheckMaxLag(sourcelag.GetMaxLag(request.MaxSourceLag)),
 		checkNames("write_set.feature_groups", request.WriteSet.GetFeatureGroups()),
+		checkNames("write_set.unique_keys", request.WriteSet.GetUniqueKeys()),
 		checkNames("write_set.edge_types", request.WriteSet.GetEdgeTypes()))
 }
 

@@ -30,6 +30,9 @@ const (
 	EventPutEdge                           = 5
 	EventPutFeatures                       = 1
 	EventPutNode                           = 3
+	FeatureGroupEntityID                   = 8
+	FeatureQueryEntities                   = 4
+	GetContextResponseKeys                 = 12
 	FeatureGroupHistoryID                  = 5
 	FeatureGroupName                       = 1
 	FeatureGroupPackedRow                  = 4

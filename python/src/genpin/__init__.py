@@ -17,16 +17,18 @@ from genpin._events import (
     Event,
     delete_edge,
     delete_features,
+    delete_key,
     delete_node,
     mark_invalid,
     put_document,
     put_edge,
     put_features,
+    put_key,
     put_node,
     retract_document,
 )
 from genpin._predicates import FromWalk, Label, Predicate, Property
-from genpin._queries import Documents, Features, Hop, Walk
+from genpin._queries import AtHop, Documents, Features, Hop, Key, Walk
 from genpin._results import Context, Document, Node, PublicationBlocker, Receipt, Step, WalkPage
 from genpin._sources import WriteSet
 from genpin._synchronous import Client, Producer, Session, Snapshot
@@ -36,6 +38,7 @@ __all__ = [
     "AsyncProducer",
     "AsyncSession",
     "AsyncSnapshot",
+    "AtHop",
     "Client",
     "Context",
     "Document",
@@ -47,6 +50,7 @@ __all__ = [
     "Hop",
     "InvalidArgumentError",
     "InvalidItemError",
+    "Key",
     "Label",
     "LeaseExpiredError",
     "Node",
@@ -69,11 +73,13 @@ __all__ = [
     "WriteSet",
     "delete_edge",
     "delete_features",
+    "delete_key",
     "delete_node",
     "mark_invalid",
     "put_document",
     "put_edge",
     "put_features",
+    "put_key",
     "put_node",
     "retract_document",
 ]

@@ -53,6 +53,17 @@ def delete_edge(source_id: ID, edge_type: str, target_id: ID) -> Event:
     return Event(delete_edge=edge)
 
 
+def put_key(name: str, value: ID, entity_id: ID) -> Event:
+    """Make value of the unique key name stand for an entity, instead of any other."""
+    key = append_pb2.PutKey(name=name, value=format_id("value", value), entity_id=format_id("entity_id", entity_id))
+    return Event(put_key=key)
+
+
+def delete_key(name: str, value: ID) -> Event:
+    """Delete one value of a unique key."""
+    return Event(delete_key=append_pb2.DeleteKey(name=name, value=format_id("value", value)))
+
+
 def put_document(
     document_id: ID,
     text: str,
@@ -103,9 +114,13 @@ def mark_invalid(put: Event, cause: str, row: str = "", column: str = "") -> Eve
             item.id = put.put_edge.source_id
             item.edge_type = put.put_edge.type
             item.target_id = put.put_edge.target_id
+        case "put_key":
+            mark.store = common_pb2.STORE_GRAPH
+            item.id = put.put_key.value
+            item.key_name = put.put_key.name
         case "put_document":
             mark.store = common_pb2.STORE_DOCUMENT
             item.id = put.put_document.id
         case other:
-            raise new_value_error("put", other, "expected put_features, put_node, put_edge or put_document")
+            raise new_value_error("put", other, "expected put_features, put_node, put_edge, put_key or put_document")
     return Event(mark_invalid=mark)

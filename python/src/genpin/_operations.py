@@ -156,7 +156,9 @@ class Cluster:
         groups = response.features
         history_id, schema_generation = (groups[0].history_id, groups[0].schema_generation) if groups else (0, 0)
         try:
-            return decode_context(response, self._decoders_by_schema.get((history_id, schema_generation), {}))
+            return decode_context(
+                request.features, response, self._decoders_by_schema.get((history_id, schema_generation), {})
+            )
         except KeyError:
             pass
         schema_request = common_pb2.GetSchemaRequest(
@@ -169,7 +171,7 @@ class Cluster:
         if len(self._decoders_by_schema) >= _MAX_CACHED_SCHEMAS:
             self._decoders_by_schema.clear()
         self._decoders_by_schema[history_id, schema_generation] = decoders
-        return decode_context(response, decoders)
+        return decode_context(request.features, response, decoders)
 
     def extend_schema(
         self,
@@ -178,13 +180,15 @@ class Cluster:
         metric: str,
         edge_types: Sequence[str],
         labels: Sequence[str],
+        unique_keys: Sequence[str],
     ) -> Operation[int]:
         """Add to the schema and return its version."""
-        if isinstance(edge_types, str) or isinstance(labels, str):
-            raise TypeError("edge_types and labels must be sequences of names, not a str")
+        if any(isinstance(names, str) for names in (edge_types, labels, unique_keys)):
+            raise TypeError("edge_types, labels and unique_keys must be sequences of names, not a str")
         schema = common_pb2.Schema(
             edge_types=[common_pb2.EdgeTypeSchema(name=name) for name in edge_types],
             labels=[common_pb2.LabelSchema(name=name) for name in labels],
+            unique_keys=[common_pb2.UniqueKeySchema(name=name) for name in unique_keys],
         )
         for name, types in feature_groups.items():
             columns = [

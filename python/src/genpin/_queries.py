@@ -11,10 +11,31 @@ from genpin.v1 import read_pb2
 
 
 @dataclass(frozen=True)
-class Features:
-    """The feature groups of one entity; all of them if groups is empty."""
+class Key:
+    """The entity that one value of a unique key names, such as Key("phone", "+15550100")."""
 
-    entity_id: ID
+    name: str
+    value: ID
+
+
+@dataclass(frozen=True)
+class AtHop:
+    """The nodes at one hop of the read's walk. 0 is the start node."""
+
+    hop: int
+
+
+Entity = ID | Key | AtHop
+
+
+@dataclass(frozen=True)
+class Features:
+    """The feature groups of one entity or several; all groups if groups is empty.
+
+    The answer for one id or Key is in Context.features. That for any but a plain id is in Context.features_by_entity.
+    """
+
+    entity_id: Entity | list[Entity]
     groups: Sequence[str] = ()
 
 
@@ -31,7 +52,7 @@ class Hop:
 class Walk:
     """A walk from one node along one edge type or Hop per hop. A page_size of 0 means 1,000 steps."""
 
-    start_node_id: ID
+    start_node_id: ID | Key
     edge_types: Sequence[str | Hop] = ()
     page_size: int = 0
     page_token: str = ""
@@ -58,13 +79,16 @@ def build_request(
     request = read_pb2.GetContextRequest()
     if features is not None:
         feature_query = request.features
-        feature_query.entity_id = format_id("features.entity_id", features.entity_id)
+        _fill_entities(feature_query, features.entity_id)
         feature_query.packed = True
         if len(features.groups):
             feature_query.groups.extend(list_strings(features.groups))
     if walk is not None:
         walk_query = request.walk
-        walk_query.start_node_id = format_id("walk.start_node_id", walk.start_node_id)
+        if isinstance(walk.start_node_id, Key):
+            walk_query.start_key.CopyFrom(_convert_key(walk.start_node_id))
+        else:
+            walk_query.start_node_id = format_id("walk.start_node_id", walk.start_node_id)
         _fill_hops(walk_query, [walk.edge_types] if isinstance(walk.edge_types, str | Hop) else walk.edge_types)
         walk_query.page_size = walk.page_size
         walk_query.page_token = walk.page_token
@@ -73,6 +97,23 @@ def build_request(
     if max_staleness is not None:
         request.max_staleness.FromTimedelta(timedelta(seconds=convert_seconds("max_staleness", max_staleness)))
     return request
+
+
+def _convert_key(key: Key) -> read_pb2.UniqueKey:
+    return read_pb2.UniqueKey(name=key.name, value=format_id("Key.value", key.value))
+
+
+def _fill_entities(query: read_pb2.FeatureQuery, entities: Entity | list[Entity]) -> None:
+    if not isinstance(entities, list | Key | AtHop):
+        query.entity_id = format_id("features.entity_id", entities)
+        return
+    for entity in entities if isinstance(entities, list) else [entities]:
+        if isinstance(entity, Key):
+            query.entities.add(key=_convert_key(entity))
+        elif isinstance(entity, AtHop):
+            query.entities.add(walk_hop=entity.hop)
+        else:
+            query.entities.add(id=format_id("features.entity_id", entity))
 
 
 def _fill_hops(query: read_pb2.WalkQuery, hops: Sequence[str | Hop]) -> None:

@@ -76,6 +76,10 @@ class Context:
     documents: list[Document]
     invalid_document_count: int = 0
     """The documents that are marked as invalid, which the search has skipped."""
+    features_by_entity: dict[str, dict[str, dict[str, FeatureValue]]] = field(default_factory=dict)
+    """The groups of each entity that has any, unless Features names one plain id."""
+    keys: dict[tuple[str, str], str | None] = field(default_factory=dict)
+    """The entity id for the name and value of each Key of the read, or None if that does not exist."""
 
 
 @dataclass(frozen=True)
@@ -88,8 +92,11 @@ class Receipt:
     offset: int
 
 
-def decode_context(response: read_pb2.GetContextResponse, decoders: Mapping[str, GroupDecoder]) -> Context:
+def decode_context(
+    query: read_pb2.FeatureQuery, response: read_pb2.GetContextResponse, decoders: Mapping[str, GroupDecoder]
+) -> Context:
     """Convert a response with packed rows. Raises KeyError if decoders lacks one of its groups or columns."""
+    features, features_by_entity = _decode_features(query, response, decoders)
     # Iterating over a slice of a repeated field is faster than over the field, which ends with an exception.
     return Context(
         response.generation,
@@ -98,11 +105,29 @@ def decode_context(response: read_pb2.GetContextResponse, decoders: Mapping[str,
         response.lease_token,
         _decode_seconds(response.lease_duration),
         _decode_blocker(response.publication_blocker) if response.HasField("publication_blocker") else None,
-        {group.name: decoders[group.name].decode_row(group.packed_row) for group in response.features[:]},
+        features,
         _decode_walk(response.walk) if response.HasField("walk") else None,
         [_decode_document(document) for document in response.documents[:]],
         response.invalid_document_count,
+        features_by_entity=features_by_entity,
+        keys={(key.name, key.value): key.entity_id or None for key in response.keys[:]},
     )
+
+
+_Groups = dict[str, dict[str, FeatureValue]]
+
+
+def _decode_features(
+    query: read_pb2.FeatureQuery, response: read_pb2.GetContextResponse, decoders: Mapping[str, GroupDecoder]
+) -> tuple[_Groups, dict[str, _Groups]]:
+    """Return Context.features and Context.features_by_entity."""
+    if not query.entities:
+        return {group.name: decoders[group.name].decode_row(group.packed_row) for group in response.features[:]}, {}
+    by_entity: dict[str, _Groups] = {}
+    for group in response.features[:]:
+        by_entity.setdefault(group.entity_id, {})[group.name] = decoders[group.name].decode_row(group.packed_row)
+    names_one_entity = len(query.entities) == 1 and not query.entities[0].HasField("walk_hop")
+    return (next(iter(by_entity.values()), {}) if names_one_entity else {}), by_entity
 
 
 def _decode_seconds(duration: Duration) -> float:

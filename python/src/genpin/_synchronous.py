@@ -186,12 +186,15 @@ class Client(BaseClient, _Reader):
         metric: str = "cosine",
         edge_types: Sequence[str] = (),
         labels: Sequence[str] = (),
+        unique_keys: Sequence[str] = (),
     ) -> int:
         """Add groups ({group: {column: type}}) and document settings, and return the schema's version.
 
         Once any edge_types or labels are declared, a read that uses another one is refused.
         """
-        return self._run(self._cluster.extend_schema(feature_groups, dimension, metric, edge_types, labels))
+        return self._run(
+            self._cluster.extend_schema(feature_groups, dimension, metric, edge_types, labels, unique_keys)
+        )
 
     def drop_from_schema(
         self, *, groups: Sequence[str] = (), columns: Mapping[str, Sequence[str]] | None = None

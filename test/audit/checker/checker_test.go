@@ -121,6 +121,14 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"negation ignored":      {replaceText("document predicate", documentB, documentA+documentC)},
 		"match missing":         {replaceText("document predicate", documentB, "")},
 	},
+	checker.Entities: {
+		"key has not moved":               {replaceText("moved key", newKey, oldKey)},
+		"key missing":                     {replaceText("moved key", newKey, "")},
+		"features of the previous entity": {replaceText("moved key", newKey, newKey+annFeatures)},
+		"walk from another entity":        {replaceText("read by key", walkStart+phoneStep, "")},
+		"nodes of another hop":            {replaceText("read by key", `entities {key `+numberKey+`} `, "")},
+		"second entity missing":           {replaceText("moved key", `entities {key `+numberKey+`}}`, `entities {key `+numberKey+`} entities {id: "ann"}}`)},
+	},
 	checker.WalkFilters: {"filter ignored": {replaceText("filtered search", documentA, documentA+documentB)}},
 	checker.Staleness:   {"understated": {replaceText("bounded read", "seconds: 5", "seconds: 4")}},
 	checker.Streams: {

@@ -56,7 +56,7 @@ func (c *checker) compareResponses(applied []*write, reads []*read) {
 	c.Coverage[skippedEventsKey] = state.skippedEventCount
 }
 
-// part is the features, the walk or the documents of one response.
+// part is the keys, the features, the walk or the documents of one response.
 type part struct {
 	expected, actual []item
 	// promises are those that a difference violates, beside Snapshot.
@@ -67,7 +67,10 @@ func (c *checker) compareResponse(state *model, r *read) {
 	response := decodeMessage(c, r.call.Response, &genpinv1.GetContextResponse{})
 	c.spans.normalizeResponse(response)
 	walk := state.readWalk(r.request.Walk)
-	parts := []part{buildFeaturePart(state, r, response), c.buildWalkPart(walk, r, response.Walk), c.buildDocumentPart(state, walk, r, response)}
+	parts := []part{
+		c.buildKeyPart(state, r, response), buildFeaturePart(state, walk, r, response),
+		c.buildWalkPart(walk, r, response.Walk), c.buildDocumentPart(state, walk, r, response),
+	}
 	c.countCheck(Snapshot)
 	if r.call.Node == history.PythonClient {
 		c.Coverage["reads through the Python client"]++
@@ -107,8 +110,11 @@ func clearWrittenGenerations(parts []part) {
 	}
 }
 
-func buildFeaturePart(state *model, r *read, response *genpinv1.GetContextResponse) part {
-	p := part{expected: state.readFeatures(r.request.Features)}
+func buildFeaturePart(state *model, walk []visit, r *read, response *genpinv1.GetContextResponse) part {
+	p := part{expected: state.readFeatures(r.request.Features, walk)}
+	if len(r.request.Features.GetEntities()) > 0 {
+		p.promises = []Promise{Entities}
+	}
 	for _, group := range response.Features {
 		if r.request.Features.GetPacked() && len(group.PackedRow) > 0 {
 			// Its version is compared, not its encoding.
@@ -126,6 +132,9 @@ func (c *checker) buildWalkPart(walk []visit, r *read, actual *genpinv1.Walk) pa
 	}
 	if len(r.request.Walk.GetFilters()) > 0 {
 		p.promises = append(p.promises, Predicates)
+	}
+	if r.request.Walk.GetStartKey() != nil {
+		p.promises = append(p.promises, Entities)
 	}
 	if len(walk) > 0 {
 		remaining := walk[min(1+r.firstStepIndex, len(walk)):]

@@ -36,6 +36,11 @@ const (
 	documentB  = `documents {id: "b" written_generation: 2 score: 2 labels: "model=8"}`
 	documentC  = `documents {id: "c" written_generation: 2 score: 1 labels: "model=7"}`
 
+	numberKey   = `{name: "number" value: "555"}`
+	oldKey      = `keys {name: "number" value: "555" entity_id: "ann" written_generation: 2}`
+	newKey      = `keys {name: "number" value: "555" entity_id: "router" written_generation: 3}`
+	annFeatures = `features {entity_id: "ann" name: "billing" written_generation: 2 values {fields {key: "amount" value {number_value: 1}}}}`
+
 	featureQuery = `features {entity_id: "ann"}`
 	fullQuery    = featureQuery + ` walk {start_node_id: "ann" edge_types: "owns"} documents {vector: [1, 0] k: 2}`
 	oldContents  = oldFeatures + ` walk {` + walkStart + phoneStep + `}` + documentA + documentB
@@ -45,6 +50,7 @@ const (
 		events {put_node {id: "marker-1"}}
 		events {put_features {entity_id: "ann" group: "billing" values {fields {key: "amount" value {number_value: 1}}}}}
 		events {put_node {id: "ann"}}
+		events {put_key {name: "number" value: "555" entity_id: "ann"}}
 		events {put_node {id: "phone" properties {fields {key: "model" value {number_value: 7}}}}}
 		events {put_edge {source_id: "ann" type: "owns" target_id: "phone"}}
 		events {put_edge {source_id: "ann" type: "owns" target_id: "hidden"}}
@@ -55,6 +61,7 @@ const (
 		events {put_node {id: "marker-2"}}
 		events {put_features {entity_id: "ann" group: "billing" values {fields {key: "amount" value {number_value: 2}}}}}
 		events {put_node {id: "router"}}
+		events {put_key {name: "number" value: "555" entity_id: "router"}}
 		events {put_edge {source_id: "ann" type: "owns" target_id: "router"}}
 		events {retract_document {id: "a"}}}`
 	stagedStream  = `stream: "staged" epoch: 1 first_sequence: 1 `
@@ -95,11 +102,14 @@ func buildValidSteps() []step {
 			filters {hop: 1 node {property: "model" operator: OPERATOR_LESS_THAN type: VALUE_TYPE_NUMBER values: "7"}}}`, 2, `walk {`+walkStart+`}`),
 		buildRead("document predicate", 2, `walk {start_node_id: "ann" edge_types: "owns"} documents {vector: [1, 0]
 			predicate {none_of {label: "model" operator: OPERATOR_EQUAL from_walk {hop: 1 property: "model"}}}}`, 2, `walk {`+walkStart+phoneStep+`}`+documentB),
+		buildRead("read by key", 2, `features {entities {key `+numberKey+`} entities {walk_hop: 1}} walk {start_key `+numberKey+` edge_types: "owns"}`,
+			2, oldKey+annFeatures+` walk {`+walkStart+phoneStep+`}`),
 		{"begin", 2, history.BeginBackfill, `store: STORE_GRAPH`, backfillState + `next_sequence: 1`, nil},
 		{"second append", 3, history.Append, secondRequest, `partition: 1 offset: 11 generation: 3 session_token: "session-3"`, nil},
 		{"retry", 4, history.Append, secondRequest, `partition: 1 offset: 11 generation: 3 session_token: "session-3" duplicate: true`, nil},
 		buildRead("session read", 5, fullQuery+` session_token: "session-3"`, 3, newContents),
 		buildRead("new read", 6, featureQuery, 3, newFeatures),
+		buildRead("moved key", 6, `features {entities {key `+numberKey+`}}`, 3, newKey),
 		buildRead("first page", 6, `walk {start_node_id: "ann" edge_types: "owns" page_size: 1}`, 3, `walk {`+walkStart+phoneStep+` next_page_token: "page"}`),
 		buildRead("second page", 7, `walk {start_node_id: "ann" edge_types: "owns" page_size: 1 page_token: "page"}`, 3, `walk {`+walkStart+routerStep+`}`),
 		{"bounded read", 8, history.GetContext, featureQuery + ` max_staleness {seconds: 10}`, formatMetadata(2) + `staleness {seconds: 5} ` + oldFeatures, nil},

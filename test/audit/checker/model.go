@@ -90,6 +90,10 @@ func getRowKey(event *genpinv1.Event) (key rowKey, isPut bool) {
 		return rowKey{table{"edge", change.PutEdge.SourceId, change.PutEdge.Type}, change.PutEdge.TargetId}, true
 	case *genpinv1.Event_DeleteEdge:
 		return rowKey{table{"edge", change.DeleteEdge.SourceId, change.DeleteEdge.Type}, change.DeleteEdge.TargetId}, false
+	case *genpinv1.Event_PutKey:
+		return getKeyRow(change.PutKey.Name, change.PutKey.Value), true
+	case *genpinv1.Event_DeleteKey:
+		return getKeyRow(change.DeleteKey.Name, change.DeleteKey.Value), false
 	case *genpinv1.Event_PutDocument:
 		return rowKey{documentTable, change.PutDocument.Id}, true
 	default:
@@ -127,14 +131,25 @@ type item struct {
 	writer  *write
 }
 
-func (m *model) readFeatures(query *genpinv1.FeatureQuery) []item {
+func (m *model) readFeatures(query *genpinv1.FeatureQuery, walk []visit) []item {
+	items := m.readEntityFeatures(query, query.GetEntityId())
+	for _, id := range m.listEntityIDs(query.GetEntities(), walk) {
+		items = append(items, m.readEntityFeatures(query, id)...)
+	}
+	return items
+}
+
+func (m *model) readEntityFeatures(query *genpinv1.FeatureQuery, entityID string) []item {
 	var items []item
-	groups := m.tables[table{"features", query.GetEntityId(), ""}]
+	groups := m.tables[table{"features", entityID, ""}]
 	for _, name := range slices.Sorted(maps.Keys(groups)) {
 		if len(query.Groups) > 0 && !slices.Contains(query.Groups, name) {
 			continue
 		}
 		group := &genpinv1.FeatureGroup{Name: name, WrittenGeneration: groups[name].writer.generation}
+		if len(query.Entities) > 0 {
+			group.EntityId = entityID
+		}
 		if !query.Packed {
 			group.Values = groups[name].event.GetPutFeatures().Values
 		}
@@ -167,7 +182,7 @@ func (m *model) readWalk(query *genpinv1.WalkQuery) []visit {
 			}
 		}
 	}
-	visitNode(query.GetStartNodeId(), 0, version{})
+	visitNode(m.getStartID(query), 0, version{})
 	return visits
 }
 

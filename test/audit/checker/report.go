@@ -26,6 +26,7 @@ const (
 	Pages       Promise = "pages"
 	WalkFilters Promise = "walk filters"
 	Predicates  Promise = "predicates"
+	Entities    Promise = "keys and entities"
 	Staleness   Promise = "staleness"
 	Streams     Promise = "streams"
 	Staging     Promise = "staged transactions"
@@ -55,6 +56,7 @@ var Promises = []struct {
 	{Pages, "later pages"},
 	{WalkFilters, "searches"},
 	{Predicates, "walks and searches"},
+	{Entities, "keys, features and walks"},
 	{Staleness, "reads"},
 	{Streams, "stream states"},
 	{Staging, "staged transactions, abandoned ones included"},

@@ -78,6 +78,11 @@ func (s spanList) normalizeGeneration(generation uint64) uint64 {
 // normalizeResponse gives the items of each staged transaction the generation of its receipt, as the model does.
 func (s spanList) normalizeResponse(response *genpinv1.GetContextResponse) {
 	var generations []*uint64
+	for _, key := range response.Keys {
+		if key.EntityId != "" {
+			generations = append(generations, &key.WrittenGeneration)
+		}
+	}
 	for _, group := range response.Features {
 		generations = append(generations, &group.WrittenGeneration)
 	}

@@ -61,6 +61,7 @@ func (r *Recorder) buildSchema(addedColumnCount int64) *genpinv1.Schema {
 		columns = append(columns, &genpinv1.Column{Name: fmt.Sprint("added_", index), Type: genpinv1.ColumnType_COLUMN_TYPE_INT64})
 	}
 	schema := &genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: uint32(r.Dimension), Metric: r.Header.Metric}}
+	schema.UniqueKeys = r.listUniqueKeys()
 	for _, name := range groupNames {
 		schema.FeatureGroups = append(schema.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: name, Columns: columns})
 	}
@@ -271,5 +272,5 @@ func (c *client) drawEvents(space keySpace, m marker) []*genpinv1.Event {
 			events = append(events, event)
 		}
 	}
-	return events
+	return append(events, c.drawKeyEvents(space.formatNodeID(0, index))...)
 }

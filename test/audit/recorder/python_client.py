@@ -56,6 +56,13 @@ def build_predicate(message: dict[str, Any]) -> genpin.Predicate:
     return result
 
 
+def convert_entity(reference: dict[str, Any]) -> str | genpin.Key | genpin.AtHop:
+    """Return the value of an EntityReference."""
+    if "key" in reference:
+        return genpin.Key(**reference["key"])
+    return reference.get("id") or genpin.AtHop(reference["walk_hop"])
+
+
 def convert_walk(query: dict[str, Any]) -> genpin.Walk:
     """Return the Walk of a WalkQuery."""
     hops = query.pop("edge_types", [])
@@ -63,6 +70,8 @@ def convert_walk(query: dict[str, Any]) -> genpin.Walk:
         index = hop_filter["hop"] - 1
         edge = convert_predicate(hop_filter.get("edge"))
         hops[index] = genpin.Hop(hops[index], edge, convert_predicate(hop_filter.get("node")))
+    if "start_key" in query:
+        query["start_node_id"] = genpin.Key(**query.pop("start_key"))
     return genpin.Walk(edge_types=hops, **query)
 
 
@@ -70,7 +79,10 @@ def convert_request(request: dict[str, Any]) -> dict[str, Any]:
     """Return the keyword arguments of get_context."""
     arguments: dict[str, Any] = {}
     if "features" in request:
-        arguments["features"] = genpin.Features(**request["features"])
+        query = request["features"]
+        if "entities" in query:
+            query["entity_id"] = [convert_entity(reference) for reference in query.pop("entities")]
+        arguments["features"] = genpin.Features(**query)
     if "walk" in request:
         arguments["walk"] = convert_walk(request["walk"])
     if "documents" in request:
@@ -89,7 +101,14 @@ def convert_context(context: genpin.Context) -> dict[str, Any]:
     del response["publication_blocker"]
     for name in ("staleness", "lease_duration"):
         response[name] = f"{response[name]:.9f}s" if response[name] else None
-    response["features"] = [{"name": name, "values": values} for name, values in context.features.items()]
+    response["features"] = [
+        {"entity_id": entity_id, "name": name, "values": values}
+        for entity_id, groups in (response.pop("features_by_entity") or {"": context.features}).items()
+        for name, values in groups.items()
+    ]
+    response["keys"] = [
+        {"name": name, "value": value, "entity_id": entity_id} for (name, value), entity_id in context.keys.items()
+    ]
     for document in response["documents"]:
         document["labels"] = [f"{name}={value}" for name, values in document["labels"].items() for value in values]
         document["properties"] = document["properties"] or None

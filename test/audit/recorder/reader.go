@@ -189,6 +189,7 @@ func (c *client) drawQueries(space keySpace) *genpinv1.GetContextRequest {
 		}
 	}
 	c.addPredicates(request)
+	c.addEntityReferences(request)
 	return request
 }
 

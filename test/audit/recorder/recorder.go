@@ -93,6 +93,8 @@ type client struct {
 	random *rand.Rand
 	// predicateRandom draws predicates and the properties that they test, so that those do not shift the other choices.
 	predicateRandom *rand.Rand
+	// entityRandom draws unique keys and entity references.
+	entityRandom *rand.Rand
 }
 
 // New connects to a cluster. The caller must call Close.
@@ -136,7 +138,8 @@ func (r *Recorder) Close() {
 
 func (r *Recorder) newClient() *client {
 	number := r.clientCount.Add(1)
-	return &client{r, rand.New(rand.NewPCG(r.Header.Seed, number)), rand.New(rand.NewPCG(^r.Header.Seed, number))}
+	return &client{r, rand.New(rand.NewPCG(r.Header.Seed, number)), rand.New(rand.NewPCG(^r.Header.Seed, number)),
+		rand.New(rand.NewPCG(r.Header.Seed, ^number))}
 }
 
 // CreateSchema must succeed before Run.

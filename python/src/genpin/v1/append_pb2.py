@@ -27,7 +27,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from google.protobuf import struct_pb2 as google_dot_protobuf_dot_struct__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xb4\x02\n\rAppendRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x16\n\x0e\x66irst_sequence\x18\x03 \x01(\x04\x12,\n\x0ctransactions\x18\x04 \x03(\x0b\x32\x16.genpin.v1.Transaction\x12\x19\n\x11source_checkpoint\x18\x05 \x01(\x0c\x12\x1b\n\x13\x63heckpoint_sequence\x18\x06 \x01(\x04\x12\x15\n\rsource_marker\x18\x07 \x01(\x04\x12\x1a\n\rsource_status\x18\x08 \x01(\tH\x00\x88\x01\x01\x12(\n\x04part\x18\t \x01(\x0b\x32\x1a.genpin.v1.TransactionPart\x12\x17\n\x0fopen_request_id\x18\n \x01(\x04\x42\x10\n\x0e_source_status\"l\n\x0fTransactionPart\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12 \n\x06\x65vents\x18\x02 \x03(\x0b\x32\x10.genpin.v1.Event\x12\x0e\n\x06\x63ommit\x18\x03 \x01(\x08\x12\x17\n\x0fresume_position\x18\x04 \x01(\x0c\"\xa1\x01\n\x0e\x41ppendResponse\x12\x11\n\tpartition\x18\x01 \x01(\r\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x12\n\ngeneration\x18\x03 \x01(\x04\x12\x15\n\rsession_token\x18\x04 \x01(\t\x12\x11\n\tduplicate\x18\x05 \x01(\x08\x12\x16\n\x0eis_upper_bound\x18\x06 \x01(\x08\x12\x16\n\x0eleader_address\x18\x07 \x01(\t\"/\n\x0bTransaction\x12 \n\x06\x65vents\x18\x01 \x03(\x0b\x32\x10.genpin.v1.Event\"\xbb\x03\n\x05\x45vent\x12.\n\x0cput_features\x18\x01 \x01(\x0b\x32\x16.genpin.v1.PutFeaturesH\x00\x12\x34\n\x0f\x64\x65lete_features\x18\x02 \x01(\x0b\x32\x19.genpin.v1.DeleteFeaturesH\x00\x12&\n\x08put_node\x18\x03 \x01(\x0b\x32\x12.genpin.v1.PutNodeH\x00\x12,\n\x0b\x64\x65lete_node\x18\x04 \x01(\x0b\x32\x15.genpin.v1.DeleteNodeH\x00\x12&\n\x08put_edge\x18\x05 \x01(\x0b\x32\x12.genpin.v1.PutEdgeH\x00\x12,\n\x0b\x64\x65lete_edge\x18\x06 \x01(\x0b\x32\x15.genpin.v1.DeleteEdgeH\x00\x12.\n\x0cput_document\x18\x07 \x01(\x0b\x32\x16.genpin.v1.PutDocumentH\x00\x12\x36\n\x10retract_document\x18\x08 \x01(\x0b\x32\x1a.genpin.v1.RetractDocumentH\x00\x12.\n\x0cmark_invalid\x18\t \x01(\x0b\x32\x16.genpin.v1.MarkInvalidH\x00\x42\x08\n\x06\x63hange\"l\n\x0bPutFeatures\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12\'\n\x06values\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x12\n\npacked_row\x18\x04 \x01(\x0c\"2\n\x0e\x44\x65leteFeatures\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\"P\n\x07PutNode\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12+\n\nproperties\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\"\x18\n\nDeleteNode\x12\n\n\x02id\x18\x01 \x01(\t\"j\n\x07PutEdge\x12\x11\n\tsource_id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x11\n\ttarget_id\x18\x03 \x01(\t\x12+\n\nproperties\x18\x04 \x01(\x0b\x32\x17.google.protobuf.Struct\"@\n\nDeleteEdge\x12\x11\n\tsource_id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x11\n\ttarget_id\x18\x03 \x01(\t\"t\n\x0bPutDocument\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04text\x18\x02 \x01(\t\x12\x0e\n\x06labels\x18\x03 \x03(\t\x12\x0e\n\x06vector\x18\x04 \x03(\x02\x12+\n\nproperties\x18\x05 \x01(\x0b\x32\x17.google.protobuf.Struct\"\x1d\n\x0fRetractDocument\x12\n\n\x02id\x18\x01 \x01(\t\"y\n\x0bMarkInvalid\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x1d\n\x04item\x18\x02 \x01(\x0b\x32\x0f.genpin.v1.Item\x12\x0b\n\x03row\x18\x03 \x01(\t\x12\x0e\n\x06\x63olumn\x18\x04 \x01(\t\x12\r\n\x05\x63\x61use\x18\x05 \x01(\t\"\x91\x02\n\x11OpenStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x02 \x01(\x04\x12\x16\n\x0e\x66ollows_source\x18\x03 \x01(\x08\x12\x14\n\x0cis_temporary\x18\x04 \x01(\x08\x12\x1a\n\x12resume_transaction\x18\x05 \x01(\x08\x12\x16\n\x0e\x65xpected_epoch\x18\x06 \x01(\x04\x12\x1b\n\x13previous_request_id\x18\x07 \x01(\x04\x12\x31\n\x0emax_source_lag\x18\x08 \x01(\x0b\x32\x19.google.protobuf.Duration\x12&\n\twrite_set\x18\t \x01(\x0b\x32\x13.genpin.v1.WriteSet\"4\n\x13\x44\x65leteStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\"\x16\n\x14\x44\x65leteStreamResponse\"\x1b\n\x19\x43reateSourceMarkerRequest\"@\n\x1a\x43reateSourceMarkerResponse\x12\x0e\n\x06marker\x18\x01 \x01(\x04\x12\x12\n\nhistory_id\x18\x02 \x01(\x04\"p\n\x10ListItemsRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\r\n\x05shard\x18\x02 \x01(\r\x12\x16\n\x0emin_generation\x18\x03 \x01(\x04\x12\x14\n\x0conly_invalid\x18\x04 \x01(\x08\"o\n\x11ListItemsResponse\x12\x1e\n\x05items\x18\x01 \x03(\x0b\x32\x0f.genpin.v1.Item\x12\x13\n\x0bshard_count\x18\x02 \x01(\r\x12%\n\x05marks\x18\x03 \x03(\x0b\x32\x16.genpin.v1.MarkInvalid\"n\n\x04Item\x12\n\n\x02id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12\x11\n\tnode_type\x18\x03 \x01(\t\x12\x11\n\tedge_type\x18\x04 \x01(\t\x12\x11\n\ttarget_id\x18\x05 \x01(\t\x12\x12\n\nvalue_hash\x18\x06 \x01(\x06\"\"\n\x10GetStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\"\xb0\x03\n\x0bStreamState\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x15\n\rnext_sequence\x18\x03 \x01(\x04\x12\x19\n\x11source_checkpoint\x18\x04 \x01(\x0c\x12\x11\n\tpartition\x18\x05 \x01(\r\x12\x16\n\x0eleader_address\x18\x06 \x01(\t\x12\x0f\n\x07idle_ms\x18\x07 \x01(\x04\x12\x16\n\x0e\x66ollows_source\x18\x08 \x01(\x08\x12\x15\n\rsource_status\x18\t \x01(\t\x12\x14\n\x0cis_temporary\x18\n \x01(\x08\x12\x19\n\x11staged_part_count\x18\x0b \x01(\x04\x12\x1a\n\x12staged_event_count\x18\x0c \x01(\x04\x12\x17\n\x0fresume_position\x18\r \x01(\x0c\x12\x31\n\x0emax_source_lag\x18\x0e \x01(\x0b\x32\x19.google.protobuf.Duration\x12&\n\twrite_set\x18\x0f \x01(\x0b\x32\x13.genpin.v1.WriteSet\x12$\n\x1cis_source_checkpoint_omitted\x18\x10 \x01(\x08\"b\n\x14\x42\x65ginBackfillRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x1b\n\x13require_unique_name\x18\x03 \x01(\x08\"\xdb\x01\n\rBackfillChunk\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x18\n\x10\x62\x65gin_generation\x18\x02 \x01(\x04\x12\x10\n\x08sequence\x18\x03 \x01(\x04\x12 \n\x06\x65vents\x18\x04 \x03(\x0b\x32\x10.genpin.v1.Event\x12\x13\n\x0blive_stream\x18\x05 \x01(\t\x12\x19\n\x11source_checkpoint\x18\x06 \x01(\x0c\x12\x17\n\x0fresume_position\x18\x07 \x01(\x0c\x12\x12\n\nhistory_id\x18\x08 \x01(\x04\"s\n\x12\x45ndBackfillRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x18\n\x10\x62\x65gin_generation\x18\x02 \x01(\x04\x12\x0e\n\x06\x63\x61ncel\x18\x03 \x01(\x08\x12\x12\n\nhistory_id\x18\x04 \x01(\x04\"\xae\x02\n\rBackfillState\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x18\n\x10\x62\x65gin_generation\x18\x03 \x01(\x04\x12\x15\n\rnext_sequence\x18\x04 \x01(\x04\x12\x17\n\x0fresume_position\x18\x05 \x01(\x0c\x12\x1a\n\x12staged_event_count\x18\x06 \x01(\x04\x12\x1c\n\x14\x61\x64mitted_event_count\x18\x07 \x01(\x04\x12\'\n\x05phase\x18\x08 \x01(\x0e\x32\x18.genpin.v1.BackfillPhase\x12\x16\n\x0e\x65nd_generation\x18\t \x01(\x04\x12\x15\n\rsession_token\x18\n \x01(\t\x12\x12\n\nhistory_id\x18\x0b \x01(\x04*\x9f\x01\n\rBackfillPhase\x12\x1e\n\x1a\x42\x41\x43KFILL_PHASE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x42\x41\x43KFILL_PHASE_OPEN\x10\x01\x12\x1b\n\x17\x42\x41\x43KFILL_PHASE_FINISHED\x10\x02\x12\x1c\n\x18\x42\x41\x43KFILL_PHASE_CANCELLED\x10\x03\x12\x1a\n\x16\x42\x41\x43KFILL_PHASE_EXPIRED\x10\x04\x32\xb7\x06\n\rAppendService\x12=\n\x06\x41ppend\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse\x12H\n\rStreamAppends\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse(\x01\x30\x01\x12\x42\n\nOpenStream\x12\x1c.genpin.v1.OpenStreamRequest\x1a\x16.genpin.v1.StreamState\x12@\n\tGetStream\x12\x1b.genpin.v1.GetStreamRequest\x1a\x16.genpin.v1.StreamState\x12O\n\x0c\x44\x65leteStream\x12\x1e.genpin.v1.DeleteStreamRequest\x1a\x1f.genpin.v1.DeleteStreamResponse\x12\x61\n\x12\x43reateSourceMarker\x12$.genpin.v1.CreateSourceMarkerRequest\x1a%.genpin.v1.CreateSourceMarkerResponse\x12H\n\tListItems\x12\x1b.genpin.v1.ListItemsRequest\x1a\x1c.genpin.v1.ListItemsResponse0\x01\x12;\n\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12J\n\rBeginBackfill\x12\x1f.genpin.v1.BeginBackfillRequest\x1a\x18.genpin.v1.BackfillState\x12H\n\x12StageBackfillChunk\x12\x18.genpin.v1.BackfillChunk\x1a\x18.genpin.v1.BackfillState\x12\x46\n\x0b\x45ndBackfill\x12\x1d.genpin.v1.EndBackfillRequest\x1a\x18.genpin.v1.BackfillStateB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/append.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xb4\x02\n\rAppendRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x16\n\x0e\x66irst_sequence\x18\x03 \x01(\x04\x12,\n\x0ctransactions\x18\x04 \x03(\x0b\x32\x16.genpin.v1.Transaction\x12\x19\n\x11source_checkpoint\x18\x05 \x01(\x0c\x12\x1b\n\x13\x63heckpoint_sequence\x18\x06 \x01(\x04\x12\x15\n\rsource_marker\x18\x07 \x01(\x04\x12\x1a\n\rsource_status\x18\x08 \x01(\tH\x00\x88\x01\x01\x12(\n\x04part\x18\t \x01(\x0b\x32\x1a.genpin.v1.TransactionPart\x12\x17\n\x0fopen_request_id\x18\n \x01(\x04\x42\x10\n\x0e_source_status\"l\n\x0fTransactionPart\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12 \n\x06\x65vents\x18\x02 \x03(\x0b\x32\x10.genpin.v1.Event\x12\x0e\n\x06\x63ommit\x18\x03 \x01(\x08\x12\x17\n\x0fresume_position\x18\x04 \x01(\x0c\"\xa1\x01\n\x0e\x41ppendResponse\x12\x11\n\tpartition\x18\x01 \x01(\r\x12\x0e\n\x06offset\x18\x02 \x01(\x04\x12\x12\n\ngeneration\x18\x03 \x01(\x04\x12\x15\n\rsession_token\x18\x04 \x01(\t\x12\x11\n\tduplicate\x18\x05 \x01(\x08\x12\x16\n\x0eis_upper_bound\x18\x06 \x01(\x08\x12\x16\n\x0eleader_address\x18\x07 \x01(\t\"/\n\x0bTransaction\x12 \n\x06\x65vents\x18\x01 \x03(\x0b\x32\x10.genpin.v1.Event\"\x8d\x04\n\x05\x45vent\x12.\n\x0cput_features\x18\x01 \x01(\x0b\x32\x16.genpin.v1.PutFeaturesH\x00\x12\x34\n\x0f\x64\x65lete_features\x18\x02 \x01(\x0b\x32\x19.genpin.v1.DeleteFeaturesH\x00\x12&\n\x08put_node\x18\x03 \x01(\x0b\x32\x12.genpin.v1.PutNodeH\x00\x12,\n\x0b\x64\x65lete_node\x18\x04 \x01(\x0b\x32\x15.genpin.v1.DeleteNodeH\x00\x12&\n\x08put_edge\x18\x05 \x01(\x0b\x32\x12.genpin.v1.PutEdgeH\x00\x12,\n\x0b\x64\x65lete_edge\x18\x06 \x01(\x0b\x32\x15.genpin.v1.DeleteEdgeH\x00\x12.\n\x0cput_document\x18\x07 \x01(\x0b\x32\x16.genpin.v1.PutDocumentH\x00\x12\x36\n\x10retract_document\x18\x08 \x01(\x0b\x32\x1a.genpin.v1.RetractDocumentH\x00\x12.\n\x0cmark_invalid\x18\t \x01(\x0b\x32\x16.genpin.v1.MarkInvalidH\x00\x12$\n\x07put_key\x18\n \x01(\x0b\x32\x11.genpin.v1.PutKeyH\x00\x12*\n\ndelete_key\x18\x0b \x01(\x0b\x32\x14.genpin.v1.DeleteKeyH\x00\x42\x08\n\x06\x63hange\"l\n\x0bPutFeatures\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12\'\n\x06values\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x12\n\npacked_row\x18\x04 \x01(\x0c\"2\n\x0e\x44\x65leteFeatures\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\"P\n\x07PutNode\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12+\n\nproperties\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\"\x18\n\nDeleteNode\x12\n\n\x02id\x18\x01 \x01(\t\"j\n\x07PutEdge\x12\x11\n\tsource_id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x11\n\ttarget_id\x18\x03 \x01(\t\x12+\n\nproperties\x18\x04 \x01(\x0b\x32\x17.google.protobuf.Struct\"@\n\nDeleteEdge\x12\x11\n\tsource_id\x18\x01 \x01(\t\x12\x0c\n\x04type\x18\x02 \x01(\t\x12\x11\n\ttarget_id\x18\x03 \x01(\t\"8\n\x06PutKey\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t\x12\x11\n\tentity_id\x18\x03 \x01(\t\"(\n\tDeleteKey\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t\"t\n\x0bPutDocument\x12\n\n\x02id\x18\x01 \x01(\t\x12\x0c\n\x04text\x18\x02 \x01(\t\x12\x0e\n\x06labels\x18\x03 \x03(\t\x12\x0e\n\x06vector\x18\x04 \x03(\x02\x12+\n\nproperties\x18\x05 \x01(\x0b\x32\x17.google.protobuf.Struct\"\x1d\n\x0fRetractDocument\x12\n\n\x02id\x18\x01 \x01(\t\"y\n\x0bMarkInvalid\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x1d\n\x04item\x18\x02 \x01(\x0b\x32\x0f.genpin.v1.Item\x12\x0b\n\x03row\x18\x03 \x01(\t\x12\x0e\n\x06\x63olumn\x18\x04 \x01(\t\x12\r\n\x05\x63\x61use\x18\x05 \x01(\t\"\x91\x02\n\x11OpenStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x12\n\nrequest_id\x18\x02 \x01(\x04\x12\x16\n\x0e\x66ollows_source\x18\x03 \x01(\x08\x12\x14\n\x0cis_temporary\x18\x04 \x01(\x08\x12\x1a\n\x12resume_transaction\x18\x05 \x01(\x08\x12\x16\n\x0e\x65xpected_epoch\x18\x06 \x01(\x04\x12\x1b\n\x13previous_request_id\x18\x07 \x01(\x04\x12\x31\n\x0emax_source_lag\x18\x08 \x01(\x0b\x32\x19.google.protobuf.Duration\x12&\n\twrite_set\x18\t \x01(\x0b\x32\x13.genpin.v1.WriteSet\"4\n\x13\x44\x65leteStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\"\x16\n\x14\x44\x65leteStreamResponse\"\x1b\n\x19\x43reateSourceMarkerRequest\"@\n\x1a\x43reateSourceMarkerResponse\x12\x0e\n\x06marker\x18\x01 \x01(\x04\x12\x12\n\nhistory_id\x18\x02 \x01(\x04\"p\n\x10ListItemsRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\r\n\x05shard\x18\x02 \x01(\r\x12\x16\n\x0emin_generation\x18\x03 \x01(\x04\x12\x14\n\x0conly_invalid\x18\x04 \x01(\x08\"o\n\x11ListItemsResponse\x12\x1e\n\x05items\x18\x01 \x03(\x0b\x32\x0f.genpin.v1.Item\x12\x13\n\x0bshard_count\x18\x02 \x01(\r\x12%\n\x05marks\x18\x03 \x03(\x0b\x32\x16.genpin.v1.MarkInvalid\"\x80\x01\n\x04Item\x12\n\n\x02id\x18\x01 \x01(\t\x12\r\n\x05group\x18\x02 \x01(\t\x12\x11\n\tnode_type\x18\x03 \x01(\t\x12\x11\n\tedge_type\x18\x04 \x01(\t\x12\x11\n\ttarget_id\x18\x05 \x01(\t\x12\x12\n\nvalue_hash\x18\x06 \x01(\x06\x12\x10\n\x08key_name\x18\x0b \x01(\t\"\"\n\x10GetStreamRequest\x12\x0e\n\x06stream\x18\x01 \x01(\t\"\xb0\x03\n\x0bStreamState\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\r\n\x05\x65poch\x18\x02 \x01(\x04\x12\x15\n\rnext_sequence\x18\x03 \x01(\x04\x12\x19\n\x11source_checkpoint\x18\x04 \x01(\x0c\x12\x11\n\tpartition\x18\x05 \x01(\r\x12\x16\n\x0eleader_address\x18\x06 \x01(\t\x12\x0f\n\x07idle_ms\x18\x07 \x01(\x04\x12\x16\n\x0e\x66ollows_source\x18\x08 \x01(\x08\x12\x15\n\rsource_status\x18\t \x01(\t\x12\x14\n\x0cis_temporary\x18\n \x01(\x08\x12\x19\n\x11staged_part_count\x18\x0b \x01(\x04\x12\x1a\n\x12staged_event_count\x18\x0c \x01(\x04\x12\x17\n\x0fresume_position\x18\r \x01(\x0c\x12\x31\n\x0emax_source_lag\x18\x0e \x01(\x0b\x32\x19.google.protobuf.Duration\x12&\n\twrite_set\x18\x0f \x01(\x0b\x32\x13.genpin.v1.WriteSet\x12$\n\x1cis_source_checkpoint_omitted\x18\x10 \x01(\x08\"b\n\x14\x42\x65ginBackfillRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x1b\n\x13require_unique_name\x18\x03 \x01(\x08\"\xdb\x01\n\rBackfillChunk\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x18\n\x10\x62\x65gin_generation\x18\x02 \x01(\x04\x12\x10\n\x08sequence\x18\x03 \x01(\x04\x12 \n\x06\x65vents\x18\x04 \x03(\x0b\x32\x10.genpin.v1.Event\x12\x13\n\x0blive_stream\x18\x05 \x01(\t\x12\x19\n\x11source_checkpoint\x18\x06 \x01(\x0c\x12\x17\n\x0fresume_position\x18\x07 \x01(\x0c\x12\x12\n\nhistory_id\x18\x08 \x01(\x04\"s\n\x12\x45ndBackfillRequest\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x18\n\x10\x62\x65gin_generation\x18\x02 \x01(\x04\x12\x0e\n\x06\x63\x61ncel\x18\x03 \x01(\x08\x12\x12\n\nhistory_id\x18\x04 \x01(\x04\"\xae\x02\n\rBackfillState\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\x0c\n\x04name\x18\x02 \x01(\t\x12\x18\n\x10\x62\x65gin_generation\x18\x03 \x01(\x04\x12\x15\n\rnext_sequence\x18\x04 \x01(\x04\x12\x17\n\x0fresume_position\x18\x05 \x01(\x0c\x12\x1a\n\x12staged_event_count\x18\x06 \x01(\x04\x12\x1c\n\x14\x61\x64mitted_event_count\x18\x07 \x01(\x04\x12\'\n\x05phase\x18\x08 \x01(\x0e\x32\x18.genpin.v1.BackfillPhase\x12\x16\n\x0e\x65nd_generation\x18\t \x01(\x04\x12\x15\n\rsession_token\x18\n \x01(\t\x12\x12\n\nhistory_id\x18\x0b \x01(\x04*\x9f\x01\n\rBackfillPhase\x12\x1e\n\x1a\x42\x41\x43KFILL_PHASE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x42\x41\x43KFILL_PHASE_OPEN\x10\x01\x12\x1b\n\x17\x42\x41\x43KFILL_PHASE_FINISHED\x10\x02\x12\x1c\n\x18\x42\x41\x43KFILL_PHASE_CANCELLED\x10\x03\x12\x1a\n\x16\x42\x41\x43KFILL_PHASE_EXPIRED\x10\x04\x32\xb7\x06\n\rAppendService\x12=\n\x06\x41ppend\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse\x12H\n\rStreamAppends\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse(\x01\x30\x01\x12\x42\n\nOpenStream\x12\x1c.genpin.v1.OpenStreamRequest\x1a\x16.genpin.v1.StreamState\x12@\n\tGetStream\x12\x1b.genpin.v1.GetStreamRequest\x1a\x16.genpin.v1.StreamState\x12O\n\x0c\x44\x65leteStream\x12\x1e.genpin.v1.DeleteStreamRequest\x1a\x1f.genpin.v1.DeleteStreamResponse\x12\x61\n\x12\x43reateSourceMarker\x12$.genpin.v1.CreateSourceMarkerRequest\x1a%.genpin.v1.CreateSourceMarkerResponse\x12H\n\tListItems\x12\x1b.genpin.v1.ListItemsRequest\x1a\x1c.genpin.v1.ListItemsResponse0\x01\x12;\n\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12J\n\rBeginBackfill\x12\x1f.genpin.v1.BeginBackfillRequest\x1a\x18.genpin.v1.BackfillState\x12H\n\x12StageBackfillChunk\x12\x18.genpin.v1.BackfillChunk\x1a\x18.genpin.v1.BackfillState\x12\x46\n\x0b\x45ndBackfill\x12\x1d.genpin.v1.EndBackfillRequest\x1a\x18.genpin.v1.BackfillStateB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,8 +35,8 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'genpin.v1.append_pb2', _glo
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1'
-  _globals['_BACKFILLPHASE']._serialized_start=3923
-  _globals['_BACKFILLPHASE']._serialized_end=4082
+  _globals['_BACKFILLPHASE']._serialized_start=4124
+  _globals['_BACKFILLPHASE']._serialized_end=4283
   _globals['_APPENDREQUEST']._serialized_start=124
   _globals['_APPENDREQUEST']._serialized_end=432
   _globals['_TRANSACTIONPART']._serialized_start=434
@@ -46,53 +46,57 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_TRANSACTION']._serialized_start=708
   _globals['_TRANSACTION']._serialized_end=755
   _globals['_EVENT']._serialized_start=758
-  _globals['_EVENT']._serialized_end=1201
-  _globals['_PUTFEATURES']._serialized_start=1203
-  _globals['_PUTFEATURES']._serialized_end=1311
-  _globals['_DELETEFEATURES']._serialized_start=1313
-  _globals['_DELETEFEATURES']._serialized_end=1363
-  _globals['_PUTNODE']._serialized_start=1365
-  _globals['_PUTNODE']._serialized_end=1445
-  _globals['_DELETENODE']._serialized_start=1447
-  _globals['_DELETENODE']._serialized_end=1471
-  _globals['_PUTEDGE']._serialized_start=1473
-  _globals['_PUTEDGE']._serialized_end=1579
-  _globals['_DELETEEDGE']._serialized_start=1581
-  _globals['_DELETEEDGE']._serialized_end=1645
-  _globals['_PUTDOCUMENT']._serialized_start=1647
-  _globals['_PUTDOCUMENT']._serialized_end=1763
-  _globals['_RETRACTDOCUMENT']._serialized_start=1765
-  _globals['_RETRACTDOCUMENT']._serialized_end=1794
-  _globals['_MARKINVALID']._serialized_start=1796
-  _globals['_MARKINVALID']._serialized_end=1917
-  _globals['_OPENSTREAMREQUEST']._serialized_start=1920
-  _globals['_OPENSTREAMREQUEST']._serialized_end=2193
-  _globals['_DELETESTREAMREQUEST']._serialized_start=2195
-  _globals['_DELETESTREAMREQUEST']._serialized_end=2247
-  _globals['_DELETESTREAMRESPONSE']._serialized_start=2249
-  _globals['_DELETESTREAMRESPONSE']._serialized_end=2271
-  _globals['_CREATESOURCEMARKERREQUEST']._serialized_start=2273
-  _globals['_CREATESOURCEMARKERREQUEST']._serialized_end=2300
-  _globals['_CREATESOURCEMARKERRESPONSE']._serialized_start=2302
-  _globals['_CREATESOURCEMARKERRESPONSE']._serialized_end=2366
-  _globals['_LISTITEMSREQUEST']._serialized_start=2368
-  _globals['_LISTITEMSREQUEST']._serialized_end=2480
-  _globals['_LISTITEMSRESPONSE']._serialized_start=2482
-  _globals['_LISTITEMSRESPONSE']._serialized_end=2593
-  _globals['_ITEM']._serialized_start=2595
-  _globals['_ITEM']._serialized_end=2705
-  _globals['_GETSTREAMREQUEST']._serialized_start=2707
-  _globals['_GETSTREAMREQUEST']._serialized_end=2741
-  _globals['_STREAMSTATE']._serialized_start=2744
-  _globals['_STREAMSTATE']._serialized_end=3176
-  _globals['_BEGINBACKFILLREQUEST']._serialized_start=3178
-  _globals['_BEGINBACKFILLREQUEST']._serialized_end=3276
-  _globals['_BACKFILLCHUNK']._serialized_start=3279
-  _globals['_BACKFILLCHUNK']._serialized_end=3498
-  _globals['_ENDBACKFILLREQUEST']._serialized_start=3500
-  _globals['_ENDBACKFILLREQUEST']._serialized_end=3615
-  _globals['_BACKFILLSTATE']._serialized_start=3618
-  _globals['_BACKFILLSTATE']._serialized_end=3920
-  _globals['_APPENDSERVICE']._serialized_start=4085
-  _globals['_APPENDSERVICE']._serialized_end=4908
+  _globals['_EVENT']._serialized_end=1283
+  _globals['_PUTFEATURES']._serialized_start=1285
+  _globals['_PUTFEATURES']._serialized_end=1393
+  _globals['_DELETEFEATURES']._serialized_start=1395
+  _globals['_DELETEFEATURES']._serialized_end=1445
+  _globals['_PUTNODE']._serialized_start=1447
+  _globals['_PUTNODE']._serialized_end=1527
+  _globals['_DELETENODE']._serialized_start=1529
+  _globals['_DELETENODE']._serialized_end=1553
+  _globals['_PUTEDGE']._serialized_start=1555
+  _globals['_PUTEDGE']._serialized_end=1661
+  _globals['_DELETEEDGE']._serialized_start=1663
+  _globals['_DELETEEDGE']._serialized_end=1727
+  _globals['_PUTKEY']._serialized_start=1729
+  _globals['_PUTKEY']._serialized_end=1785
+  _globals['_DELETEKEY']._serialized_start=1787
+  _globals['_DELETEKEY']._serialized_end=1827
+  _globals['_PUTDOCUMENT']._serialized_start=1829
+  _globals['_PUTDOCUMENT']._serialized_end=1945
+  _globals['_RETRACTDOCUMENT']._serialized_start=1947
+  _globals['_RETRACTDOCUMENT']._serialized_end=1976
+  _globals['_MARKINVALID']._serialized_start=1978
+  _globals['_MARKINVALID']._serialized_end=2099
+  _globals['_OPENSTREAMREQUEST']._serialized_start=2102
+  _globals['_OPENSTREAMREQUEST']._serialized_end=2375
+  _globals['_DELETESTREAMREQUEST']._serialized_start=2377
+  _globals['_DELETESTREAMREQUEST']._serialized_end=2429
+  _globals['_DELETESTREAMRESPONSE']._serialized_start=2431
+  _globals['_DELETESTREAMRESPONSE']._serialized_end=2453
+  _globals['_CREATESOURCEMARKERREQUEST']._serialized_start=2455
+  _globals['_CREATESOURCEMARKERREQUEST']._serialized_end=2482
+  _globals['_CREATESOURCEMARKERRESPONSE']._serialized_start=2484
+  _globals['_CREATESOURCEMARKERRESPONSE']._serialized_end=2548
+  _globals['_LISTITEMSREQUEST']._serialized_start=2550
+  _globals['_LISTITEMSREQUEST']._serialized_end=2662
+  _globals['_LISTITEMSRESPONSE']._serialized_start=2664
+  _globals['_LISTITEMSRESPONSE']._serialized_end=2775
+  _globals['_ITEM']._serialized_start=2778
+  _globals['_ITEM']._serialized_end=2906
+  _globals['_GETSTREAMREQUEST']._serialized_start=2908
+  _globals['_GETSTREAMREQUEST']._serialized_end=2942
+  _globals['_STREAMSTATE']._serialized_start=2945
+  _globals['_STREAMSTATE']._serialized_end=3377
+  _globals['_BEGINBACKFILLREQUEST']._serialized_start=3379
+  _globals['_BEGINBACKFILLREQUEST']._serialized_end=3477
+  _globals['_BACKFILLCHUNK']._serialized_start=3480
+  _globals['_BACKFILLCHUNK']._serialized_end=3699
+  _globals['_ENDBACKFILLREQUEST']._serialized_start=3701
+  _globals['_ENDBACKFILLREQUEST']._serialized_end=3816
+  _globals['_BACKFILLSTATE']._serialized_start=3819
+  _globals['_BACKFILLSTATE']._serialized_end=4121
+  _globals['_APPENDSERVICE']._serialized_start=4286
+  _globals['_APPENDSERVICE']._serialized_end=5109
 # @@protoc_insertion_point(module_scope)

@@ -86,7 +86,7 @@ class Transaction(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document", "mark_invalid")
+    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document", "mark_invalid", "put_key", "delete_key")
     PUT_FEATURES_FIELD_NUMBER: _ClassVar[int]
     DELETE_FEATURES_FIELD_NUMBER: _ClassVar[int]
     PUT_NODE_FIELD_NUMBER: _ClassVar[int]
@@ -96,6 +96,8 @@ class Event(_message.Message):
     PUT_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
     RETRACT_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
     MARK_INVALID_FIELD_NUMBER: _ClassVar[int]
+    PUT_KEY_FIELD_NUMBER: _ClassVar[int]
+    DELETE_KEY_FIELD_NUMBER: _ClassVar[int]
     put_features: PutFeatures
     delete_features: DeleteFeatures
     put_node: PutNode
@@ -105,7 +107,9 @@ class Event(_message.Message):
     put_document: PutDocument
     retract_document: RetractDocument
     mark_invalid: MarkInvalid
-    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ..., mark_invalid: _Optional[_Union[MarkInvalid, _Mapping]] = ...) -> None: ...
+    put_key: PutKey
+    delete_key: DeleteKey
+    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ..., mark_invalid: _Optional[_Union[MarkInvalid, _Mapping]] = ..., put_key: _Optional[_Union[PutKey, _Mapping]] = ..., delete_key: _Optional[_Union[DeleteKey, _Mapping]] = ...) -> None: ...
 
 class PutFeatures(_message.Message):
     __slots__ = ("entity_id", "group", "values", "packed_row")
@@ -164,6 +168,24 @@ class DeleteEdge(_message.Message):
     type: str
     target_id: str
     def __init__(self, source_id: _Optional[str] = ..., type: _Optional[str] = ..., target_id: _Optional[str] = ...) -> None: ...
+
+class PutKey(_message.Message):
+    __slots__ = ("name", "value", "entity_id")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    ENTITY_ID_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    value: str
+    entity_id: str
+    def __init__(self, name: _Optional[str] = ..., value: _Optional[str] = ..., entity_id: _Optional[str] = ...) -> None: ...
+
+class DeleteKey(_message.Message):
+    __slots__ = ("name", "value")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    value: str
+    def __init__(self, name: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
 
 class PutDocument(_message.Message):
     __slots__ = ("id", "text", "labels", "vector", "properties")
@@ -268,20 +290,22 @@ class ListItemsResponse(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., shard_count: _Optional[int] = ..., marks: _Optional[_Iterable[_Union[MarkInvalid, _Mapping]]] = ...) -> None: ...
 
 class Item(_message.Message):
-    __slots__ = ("id", "group", "node_type", "edge_type", "target_id", "value_hash")
+    __slots__ = ("id", "group", "node_type", "edge_type", "target_id", "value_hash", "key_name")
     ID_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     NODE_TYPE_FIELD_NUMBER: _ClassVar[int]
     EDGE_TYPE_FIELD_NUMBER: _ClassVar[int]
     TARGET_ID_FIELD_NUMBER: _ClassVar[int]
     VALUE_HASH_FIELD_NUMBER: _ClassVar[int]
+    KEY_NAME_FIELD_NUMBER: _ClassVar[int]
     id: str
     group: str
     node_type: str
     edge_type: str
     target_id: str
     value_hash: int
-    def __init__(self, id: _Optional[str] = ..., group: _Optional[str] = ..., node_type: _Optional[str] = ..., edge_type: _Optional[str] = ..., target_id: _Optional[str] = ..., value_hash: _Optional[int] = ...) -> None: ...
+    key_name: str
+    def __init__(self, id: _Optional[str] = ..., group: _Optional[str] = ..., node_type: _Optional[str] = ..., edge_type: _Optional[str] = ..., target_id: _Optional[str] = ..., value_hash: _Optional[int] = ..., key_name: _Optional[str] = ...) -> None: ...
 
 class GetStreamRequest(_message.Message):
     __slots__ = ("stream",)

@@ -65,7 +65,7 @@ class Error(_message.Message):
     def __init__(self, code: _Optional[int] = ..., reason: _Optional[str] = ..., message: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class Schema(_message.Message):
-    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "change_generations", "edge_types", "labels")
+    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "change_generations", "edge_types", "labels", "unique_keys")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
@@ -74,6 +74,7 @@ class Schema(_message.Message):
     CHANGE_GENERATIONS_FIELD_NUMBER: _ClassVar[int]
     EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
+    UNIQUE_KEYS_FIELD_NUMBER: _ClassVar[int]
     version: int
     feature_groups: _containers.RepeatedCompositeFieldContainer[FeatureGroupSchema]
     documents: DocumentSchema
@@ -82,7 +83,16 @@ class Schema(_message.Message):
     change_generations: _containers.RepeatedScalarFieldContainer[int]
     edge_types: _containers.RepeatedCompositeFieldContainer[EdgeTypeSchema]
     labels: _containers.RepeatedCompositeFieldContainer[LabelSchema]
-    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., change_generations: _Optional[_Iterable[int]] = ..., edge_types: _Optional[_Iterable[_Union[EdgeTypeSchema, _Mapping]]] = ..., labels: _Optional[_Iterable[_Union[LabelSchema, _Mapping]]] = ...) -> None: ...
+    unique_keys: _containers.RepeatedCompositeFieldContainer[UniqueKeySchema]
+    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., change_generations: _Optional[_Iterable[int]] = ..., edge_types: _Optional[_Iterable[_Union[EdgeTypeSchema, _Mapping]]] = ..., labels: _Optional[_Iterable[_Union[LabelSchema, _Mapping]]] = ..., unique_keys: _Optional[_Iterable[_Union[UniqueKeySchema, _Mapping]]] = ...) -> None: ...
+
+class UniqueKeySchema(_message.Message):
+    __slots__ = ("name", "first_generation")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    first_generation: int
+    def __init__(self, name: _Optional[str] = ..., first_generation: _Optional[int] = ...) -> None: ...
 
 class EdgeTypeSchema(_message.Message):
     __slots__ = ("name", "first_generation")
@@ -189,16 +199,18 @@ class PublicationBlocker(_message.Message):
     def __init__(self, store: _Optional[_Union[Store, str]] = ..., shard: _Optional[int] = ..., durable_generation: _Optional[int] = ..., cause: _Optional[str] = ..., stream: _Optional[str] = ...) -> None: ...
 
 class WriteSet(_message.Message):
-    __slots__ = ("feature_groups", "edge_types", "nodes", "documents")
+    __slots__ = ("feature_groups", "edge_types", "nodes", "documents", "unique_keys")
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
+    UNIQUE_KEYS_FIELD_NUMBER: _ClassVar[int]
     feature_groups: _containers.RepeatedScalarFieldContainer[str]
     edge_types: _containers.RepeatedScalarFieldContainer[str]
     nodes: bool
     documents: bool
-    def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., edge_types: _Optional[_Iterable[str]] = ..., nodes: bool = ..., documents: bool = ...) -> None: ...
+    unique_keys: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., edge_types: _Optional[_Iterable[str]] = ..., nodes: bool = ..., documents: bool = ..., unique_keys: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class SourceState(_message.Message):
     __slots__ = ("stream", "status", "max_source_lag", "write_set", "lag", "is_lagging")

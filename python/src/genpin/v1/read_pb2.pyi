@@ -57,28 +57,62 @@ class GetContextRequest(_message.Message):
     def __init__(self, features: _Optional[_Union[FeatureQuery, _Mapping]] = ..., walk: _Optional[_Union[WalkQuery, _Mapping]] = ..., documents: _Optional[_Union[DocumentQuery, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., max_staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ...) -> None: ...
 
 class FeatureQuery(_message.Message):
-    __slots__ = ("entity_id", "groups", "packed")
+    __slots__ = ("entity_id", "groups", "packed", "entities")
     ENTITY_ID_FIELD_NUMBER: _ClassVar[int]
     GROUPS_FIELD_NUMBER: _ClassVar[int]
     PACKED_FIELD_NUMBER: _ClassVar[int]
+    ENTITIES_FIELD_NUMBER: _ClassVar[int]
     entity_id: str
     groups: _containers.RepeatedScalarFieldContainer[str]
     packed: bool
-    def __init__(self, entity_id: _Optional[str] = ..., groups: _Optional[_Iterable[str]] = ..., packed: bool = ...) -> None: ...
+    entities: _containers.RepeatedCompositeFieldContainer[EntityReference]
+    def __init__(self, entity_id: _Optional[str] = ..., groups: _Optional[_Iterable[str]] = ..., packed: bool = ..., entities: _Optional[_Iterable[_Union[EntityReference, _Mapping]]] = ...) -> None: ...
+
+class EntityReference(_message.Message):
+    __slots__ = ("id", "key", "walk_hop")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    KEY_FIELD_NUMBER: _ClassVar[int]
+    WALK_HOP_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    key: UniqueKey
+    walk_hop: int
+    def __init__(self, id: _Optional[str] = ..., key: _Optional[_Union[UniqueKey, _Mapping]] = ..., walk_hop: _Optional[int] = ...) -> None: ...
+
+class UniqueKey(_message.Message):
+    __slots__ = ("name", "value")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    value: str
+    def __init__(self, name: _Optional[str] = ..., value: _Optional[str] = ...) -> None: ...
+
+class ResolvedKey(_message.Message):
+    __slots__ = ("name", "value", "entity_id", "written_generation")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VALUE_FIELD_NUMBER: _ClassVar[int]
+    ENTITY_ID_FIELD_NUMBER: _ClassVar[int]
+    WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    value: str
+    entity_id: str
+    written_generation: int
+    def __init__(self, name: _Optional[str] = ..., value: _Optional[str] = ..., entity_id: _Optional[str] = ..., written_generation: _Optional[int] = ...) -> None: ...
 
 class WalkQuery(_message.Message):
-    __slots__ = ("start_node_id", "edge_types", "page_size", "page_token", "filters")
+    __slots__ = ("start_node_id", "edge_types", "page_size", "page_token", "filters", "start_key")
     START_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
     PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     FILTERS_FIELD_NUMBER: _ClassVar[int]
+    START_KEY_FIELD_NUMBER: _ClassVar[int]
     start_node_id: str
     edge_types: _containers.RepeatedScalarFieldContainer[str]
     page_size: int
     page_token: str
     filters: _containers.RepeatedCompositeFieldContainer[HopFilter]
-    def __init__(self, start_node_id: _Optional[str] = ..., edge_types: _Optional[_Iterable[str]] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., filters: _Optional[_Iterable[_Union[HopFilter, _Mapping]]] = ...) -> None: ...
+    start_key: UniqueKey
+    def __init__(self, start_node_id: _Optional[str] = ..., edge_types: _Optional[_Iterable[str]] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., filters: _Optional[_Iterable[_Union[HopFilter, _Mapping]]] = ..., start_key: _Optional[_Union[UniqueKey, _Mapping]] = ...) -> None: ...
 
 class HopFilter(_message.Message):
     __slots__ = ("hop", "edge", "node")
@@ -145,7 +179,7 @@ class WalkProperty(_message.Message):
     def __init__(self, hop: _Optional[int] = ..., property: _Optional[str] = ...) -> None: ...
 
 class GetContextResponse(_message.Message):
-    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents", "invalid_document_count", "has_applied_predicates")
+    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents", "invalid_document_count", "has_applied_predicates", "keys")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_FIELD_NUMBER: _ClassVar[int]
     SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -157,6 +191,7 @@ class GetContextResponse(_message.Message):
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
     INVALID_DOCUMENT_COUNT_FIELD_NUMBER: _ClassVar[int]
     HAS_APPLIED_PREDICATES_FIELD_NUMBER: _ClassVar[int]
+    KEYS_FIELD_NUMBER: _ClassVar[int]
     generation: int
     staleness: _duration_pb2.Duration
     session_token: str
@@ -168,10 +203,11 @@ class GetContextResponse(_message.Message):
     documents: _containers.RepeatedCompositeFieldContainer[Document]
     invalid_document_count: int
     has_applied_predicates: bool
-    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ..., has_applied_predicates: bool = ...) -> None: ...
+    keys: _containers.RepeatedCompositeFieldContainer[ResolvedKey]
+    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ..., has_applied_predicates: bool = ..., keys: _Optional[_Iterable[_Union[ResolvedKey, _Mapping]]] = ...) -> None: ...
 
 class FeatureGroup(_message.Message):
-    __slots__ = ("name", "written_generation", "values", "packed_row", "history_id", "term", "schema_generation")
+    __slots__ = ("name", "written_generation", "values", "packed_row", "history_id", "term", "schema_generation", "entity_id")
     NAME_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     VALUES_FIELD_NUMBER: _ClassVar[int]
@@ -179,6 +215,7 @@ class FeatureGroup(_message.Message):
     HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     TERM_FIELD_NUMBER: _ClassVar[int]
     SCHEMA_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    ENTITY_ID_FIELD_NUMBER: _ClassVar[int]
     name: str
     written_generation: int
     values: _struct_pb2.Struct
@@ -186,7 +223,8 @@ class FeatureGroup(_message.Message):
     history_id: int
     term: int
     schema_generation: int
-    def __init__(self, name: _Optional[str] = ..., written_generation: _Optional[int] = ..., values: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., packed_row: _Optional[bytes] = ..., history_id: _Optional[int] = ..., term: _Optional[int] = ..., schema_generation: _Optional[int] = ...) -> None: ...
+    entity_id: str
+    def __init__(self, name: _Optional[str] = ..., written_generation: _Optional[int] = ..., values: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., packed_row: _Optional[bytes] = ..., history_id: _Optional[int] = ..., term: _Optional[int] = ..., schema_generation: _Optional[int] = ..., entity_id: _Optional[str] = ...) -> None: ...
 
 class Walk(_message.Message):
     __slots__ = ("start", "steps", "next_page_token")
