@@ -19,6 +19,7 @@ class WriteSet:
     edge_types: Sequence[str] = ()
     nodes: bool = False
     documents: bool = False
+    unique_keys: Sequence[str] = ()
 
 
 def build_open_request(
@@ -33,6 +34,7 @@ def build_open_request(
         request.write_set.SetInParent()
         request.write_set.feature_groups.extend(list_strings(write_set.feature_groups))
         request.write_set.edge_types.extend(list_strings(write_set.edge_types))
+        request.write_set.unique_keys.extend(list_strings(write_set.unique_keys))
         request.write_set.nodes = write_set.nodes
         request.write_set.documents = write_set.documents
     return request
