@@ -56,7 +56,7 @@ func requireClean(t *testing.T, result *bench.Result) {
 }
 
 func TestSmokeProfile(t *testing.T) {
-	options := newOptions(t, "read_mix.bounded_share=0.05", "read_mix.max_staleness=1h")
+	options := newOptions(t, "read_mix.bounded_share=0.05", "read_mix.max_staleness=1h", "read_mix.key_share=0.1")
 	options.Duration = 4 * time.Second
 	results, err := runBenchmark(t, options)
 	require.NoError(t, err)

@@ -365,6 +365,7 @@ func (x *MutationList) GetMutations() []*Mutation {
 //	features  entity id  group name                 packed row
 //	node      node id    empty                      Node with type and properties only
 //	edge      source id  type, 0x00, target id      google.protobuf.Struct of properties
+//	key       value      0x00, name                 Node with the entity's id only
 //	document  id         empty                      StoredDocument
 type Mutation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
