@@ -13,7 +13,9 @@ import (
 func listRedundancy(members membership.Cluster, status *genpinv1.ClusterStatus) []*genpinv1.Redundancy {
 	groupsByNode := map[string][]*genpinv1.GroupStatus{}
 	for _, coordinator := range status.Coordinators {
-		groupsByNode[coordinator.Node] = []*genpinv1.GroupStatus{coordinator.Group}
+		if coordinator.Group != nil {
+			groupsByNode[coordinator.Node] = []*genpinv1.GroupStatus{coordinator.Group}
+		}
 	}
 	for _, outbox := range status.OutboxNodes {
 		groupsByNode[outbox.Node] = outbox.Groups
