@@ -35,7 +35,7 @@ func (h *harness) canConfirm() bool {
 
 // Below format version 4 the sequencer records no publication, so only its head bounds them.
 func TestWithoutARecordEmptyAndOldGroupsConfirmNothingBelowTheHead(t *testing.T) {
-	for name, committed := range map[string]record{"empty": {}, "old": {historyID: testHistoryID, published: 3, floor: 1, epoch: 1}} {
+	for name, committed := range map[string]record{"empty": {}, "old": {historyID: testHistoryID, published: 3, floor: 1, raftEpoch: 1}} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness()
 			h.electResumingLeader(committed, 40)
@@ -69,7 +69,7 @@ func TestWithoutARecordEmptyAndOldGroupsConfirmNothingBelowTheHead(t *testing.T)
 
 func TestGroupAtTheHeadResumesWithoutAnyReplica(t *testing.T) {
 	h := newHarness()
-	h.electResumingLeader(record{historyID: testHistoryID, published: 40, floor: 1, epoch: 1}, 40)
+	h.electResumingLeader(record{historyID: testHistoryID, published: 40, floor: 1, raftEpoch: 1}, 40)
 	h.recordOwnHead()
 	h.publishAfter(0)
 	require.True(t, h.canConfirm())
@@ -78,7 +78,7 @@ func TestGroupAtTheHeadResumesWithoutAnyReplica(t *testing.T) {
 // The coordinators and outbox set 0 often share machines, and so return with disks of the same age.
 func TestUncheckedHeadNeitherResumesTheGroupNorBoundsStaleness(t *testing.T) {
 	h := newHarness()
-	committed := record{historyID: testHistoryID, published: 3, floor: 1, epoch: 1}
+	committed := record{historyID: testHistoryID, published: 3, floor: 1, raftEpoch: 1}
 	h.electResumingLeader(committed, 0)
 	for _, isChecked := range []bool{false, true} {
 		head := &genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: 3, OpenGeneration: 1, IsAwaitingHeadCheck: !isChecked}
@@ -123,9 +123,9 @@ func (h *harness) readHead(response *genpinv1.SyncHeadResponse) bool {
 func TestGroupResumesAtTheRecordedPublication(t *testing.T) {
 	for name, committed := range map[string]record{
 		"empty disks":                   {},
-		"old disks":                     {historyID: testHistoryID, published: 9, floor: 1, epoch: 1},
-		"right disks":                   {historyID: testHistoryID, published: 20, floor: 1, epoch: 1},
-		"provisional record of 1f8b8a7": {historyID: testHistoryID, published: 9, floor: 1, heldSpan: 1, epoch: math.MaxUint64},
+		"old disks":                     {historyID: testHistoryID, published: 9, floor: 1, raftEpoch: 1},
+		"right disks":                   {historyID: testHistoryID, published: 20, floor: 1, raftEpoch: 1},
+		"provisional record of 1f8b8a7": {historyID: testHistoryID, published: 9, floor: 1, heldSpan: 1, raftEpoch: math.MaxUint64},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness()
@@ -135,7 +135,7 @@ func TestGroupResumesAtTheRecordedPublication(t *testing.T) {
 			require.False(t, h.canConfirm(), "no timeout replaces the sequencer's log")
 
 			require.True(t, h.readHead(&genpinv1.SyncHeadResponse{HeadGeneration: 40, RecordedPublication: 20}))
-			require.Equal(t, record{historyID: testHistoryID, published: 20, floor: 1, epoch: 2}, h.publishAfter(0))
+			require.Equal(t, record{historyID: testHistoryID, published: 20, floor: 1, raftEpoch: 2}, h.publishAfter(0))
 			require.True(t, h.canConfirm())
 			require.EqualValues(t, 20, h.describeDirective(h.connect("b", 1)).PublishedGeneration)
 		})
@@ -145,7 +145,7 @@ func TestGroupResumesAtTheRecordedPublication(t *testing.T) {
 // The disks lack the hold of a span from generation 12 to 40.
 func TestOldGroupPublishesNoPartOfASpan(t *testing.T) {
 	h := newHarness()
-	committed := record{historyID: testHistoryID, published: 9, floor: 1, epoch: 1}
+	committed := record{historyID: testHistoryID, published: 9, floor: 1, raftEpoch: 1}
 	// The third leader last read the head before the span was announced.
 	for _, head := range []uint64{0, 0, 10} {
 		h.electResumingLeader(committed, head)
@@ -211,7 +211,7 @@ func TestLineageOfThePublicationIsReplicated(t *testing.T) {
 }
 
 func TestRecordWithTheTermsOfAnEarlierReleaseIsDecoded(t *testing.T) {
-	expected := record{historyID: testHistoryID, published: 9, floor: 1, epoch: 1}
+	expected := record{historyID: testHistoryID, published: 9, floor: 1, raftEpoch: 1}
 	decoded, err := decodeRecord(append(expected.encode(), make([]byte, 48)...))
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)

@@ -132,8 +132,8 @@ type publisher struct {
 	proposalTime time.Duration
 	// lineage is that of announced.
 	lineage lineage.Lineage
-	// epoch is the Raft epoch of this leader's term.
-	epoch uint64
+	// raftEpoch is the Raft epoch of this leader's term.
+	raftEpoch uint64
 	// firstHead is the first checked head that this leader has read, or 0. firstRecorded was recorded at that time.
 	firstHead, firstRecorded uint64
 	// hasRecordFailed is set while the latest RecordPublication call has failed.
@@ -145,8 +145,8 @@ type publisher struct {
 	startTime, activeTime time.Duration
 }
 
-func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record, epoch uint64, now time.Duration) *publisher {
-	p := &publisher{progress: newProgress(shardCounts), outbox: outbox, epoch: epoch, startTime: now, activeTime: now}
+func newPublisher(shardCounts map[genpinv1.Store]int, outbox *outboxView, committed record, raftEpoch uint64, now time.Duration) *publisher {
+	p := &publisher{progress: newProgress(shardCounts), outbox: outbox, raftEpoch: raftEpoch, startTime: now, activeTime: now}
 	p.announceRecord(committed)
 	p.adoptHistory()
 	return p
@@ -166,7 +166,7 @@ func (p *publisher) getWatermark() uint64 {
 // isResuming reports whether an earlier Raft epoch may have published a generation above the committed one. A group that
 // starts without a serving majority may have empty or old disks, and cannot tell. It confirms nothing meanwhile.
 func (p *publisher) isResuming() bool {
-	return p.announced.published == 0 || p.announced.epoch != p.epoch
+	return p.announced.published == 0 || p.announced.raftEpoch != p.raftEpoch
 }
 
 // getResumeGeneration returns an upper bound of the publications of earlier Raft epochs, or 0 while that is unknown.
@@ -207,7 +207,7 @@ func (p *publisher) planRecord(allowedFloor, maxGeneration uint64) (record, bool
 	}
 	next := p.planSources(p.planSpanHold(record{
 		historyID: p.historyID, published: min(watermark, maxGeneration), floor: max(p.announced.floor, allowedFloor),
-		epoch: p.epoch, lineage: p.announced.lineage,
+		raftEpoch: p.raftEpoch, lineage: p.announced.lineage,
 	}))
 	if !p.isResuming() {
 		return next, next != p.announced

@@ -19,8 +19,8 @@ const (
 type harness struct {
 	*publisher
 	now time.Duration
-	// epoch is that of the next leader.
-	epoch        uint64
+	// raftEpoch is that of the next leader.
+	raftEpoch    uint64
 	stateMachine *stateMachine
 	// isSequencerDown keeps publishAfter from recording a generation.
 	isSequencerDown bool
@@ -35,7 +35,7 @@ func newHarness() *harness {
 
 func (h *harness) electLeader() {
 	outbox := &outboxView{historyID: testHistoryID, head: 1, open: 1}
-	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.stateMachine.getState(), h.epoch, h.now)
+	h.publisher = newPublisher(map[genpinv1.Store]int{graphStore: 2}, outbox, h.stateMachine.getState(), h.raftEpoch, h.now)
 	h.recordOwnHead()
 }
 

@@ -45,7 +45,7 @@ func (h *sourceHarness) restartLeader() {
 		map[genpinv1.Store]int{graphStore: 2},
 		&outboxView{},
 		h.stateMachine.getState(),
-		h.epoch,
+		h.raftEpoch,
 		h.now,
 	)
 	h.replicas = []*replica{h.connect("a", 0), h.connect("b", 1)}

@@ -19,8 +19,8 @@ type record struct {
 	floor     uint64
 	// heldSpan is the announced generation of an unpublished CommitSpan, or 0. See holdSpan.
 	heldSpan uint64
-	// epoch is the Raft epoch in which published was shown to be the highest ever. See isResuming.
-	epoch uint64
+	// raftEpoch is the Raft epoch in which published was shown to be the highest ever. See isResuming.
+	raftEpoch uint64
 	// lineage is that of published. A command leaves it out if it is unchanged.
 	lineage encodedLineage
 	// lineage and sources precede the other fields in the encoding.
@@ -39,7 +39,7 @@ func (r record) encode() []byte {
 	data = binary.LittleEndian.AppendUint64(data, r.published)
 	data = binary.LittleEndian.AppendUint64(data, r.floor)
 	data = binary.LittleEndian.AppendUint64(data, r.heldSpan)
-	return binary.LittleEndian.AppendUint64(data, r.epoch)
+	return binary.LittleEndian.AppendUint64(data, r.raftEpoch)
 }
 
 func decodeRecord(data []byte) (record, error) {
@@ -63,7 +63,7 @@ func decodeRecord(data []byte) (record, error) {
 	}
 	if len(data) >= fullRecordBytes {
 		decoded.heldSpan = binary.LittleEndian.Uint64(data[recordBytes:])
-		decoded.epoch = binary.LittleEndian.Uint64(data[recordBytes+8:])
+		decoded.raftEpoch = binary.LittleEndian.Uint64(data[recordBytes+8:])
 	}
 	return decoded, nil
 }
@@ -113,7 +113,7 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 	l.state.historyID = command.historyID
 	l.state.sources = command.sources
 	l.state.heldSpan = command.heldSpan
-	l.state.epoch = command.epoch
+	l.state.raftEpoch = command.raftEpoch
 	l.state.lineage = cmp.Or(command.lineage, l.state.lineage)
 	if command.published > l.state.published {
 		l.state.published = command.published

@@ -47,7 +47,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 	if err != nil {
 		return nil, err
 	}
-	isAwaitingHeadCheck := head.Epoch != replication.GetEpoch(member.group.GetTermState().Term)
+	isAwaitingHeadCheck := head.RaftEpoch != replication.GetEpoch(member.group.GetTermState().Term)
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,

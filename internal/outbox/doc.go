@@ -54,9 +54,10 @@
 // A store host subscribes to one node of each set, leader or follower, and merges their streams by generation (package
 // feed). A node that has not confirmed the head recently sends its subscribers elsewhere.
 //
-// One follower of each set copies the set's generations to the archive in the backup location. No append waits for
-// that, and two writers at once do no harm, because both read only committed cuts. A partition's log is trimmed below
-// what is both delivered and archived, or covered by every shard's backups. A late subscriber is served from the archive.
+// One follower of each set copies the set's generations to the archive in the backup location (package archiver). No
+// append waits for that, and two writers at once do no harm, because both read only committed cuts. A partition's log
+// is trimmed below what is both delivered and archived, or covered by every shard's backups. A late subscriber is
+// served from the archive.
 //
 // While a set has no serving node, nothing can be published, and a restore would end at that set's last archived
 // generation. So the other sets then refuse appends.

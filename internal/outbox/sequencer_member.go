@@ -188,7 +188,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutlo
 }
 
 func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
-	cut.Epoch = replication.GetEpoch(term)
+	cut.RaftEpoch = replication.GetEpoch(term)
 	data, err := cut.MarshalVT()
 	if err != nil {
 		return err

@@ -895,7 +895,7 @@ type Cut struct {
 	// The genesis generation of a restored cluster, or 0. Earlier generations exist only in the archive.
 	RestoreGeneration uint64 `protobuf:"varint,16,opt,name=restore_generation,json=restoreGeneration,proto3" json:"restore_generation,omitempty"`
 	// The Raft epoch of the sequencer in which the cut was proposed.
-	Epoch uint64 `protobuf:"varint,17,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	RaftEpoch uint64 `protobuf:"varint,17,opt,name=raft_epoch,json=raftEpoch,proto3" json:"raft_epoch,omitempty"`
 	// The stores whose open backfill must stage no chunk, because they have no room for its history.
 	PausedStores []v1.Store `protobuf:"varint,18,rep,packed,name=paused_stores,json=pausedStores,proto3,enum=genpin.v1.Store" json:"paused_stores,omitempty"`
 	// Only in the genesis record of a restored cluster: the initial SequencerSnapshot.ended_name_hashes.
@@ -1054,9 +1054,9 @@ func (x *Cut) GetRestoreGeneration() uint64 {
 	return 0
 }
 
-func (x *Cut) GetEpoch() uint64 {
+func (x *Cut) GetRaftEpoch() uint64 {
 	if x != nil {
-		return x.Epoch
+		return x.RaftEpoch
 	}
 	return 0
 }
@@ -2074,7 +2074,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
 	"headSchema\x123\n" +
 	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\x12*\n" +
-	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xe5\a\n" +
+	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xee\a\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2096,8 +2096,9 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x04span\x18\r \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x12<\n" +
 	"\rpartial_entry\x18\x0e \x01(\v2\x17.genpin.v1.PartialEntryR\fpartialEntry\x121\n" +
 	"\x14delivered_generation\x18\x0f \x01(\x04R\x13deliveredGeneration\x12-\n" +
-	"\x12restore_generation\x18\x10 \x01(\x04R\x11restoreGeneration\x12\x14\n" +
-	"\x05epoch\x18\x11 \x01(\x04R\x05epoch\x125\n" +
+	"\x12restore_generation\x18\x10 \x01(\x04R\x11restoreGeneration\x12\x1d\n" +
+	"\n" +
+	"raft_epoch\x18\x11 \x01(\x04R\traftEpoch\x125\n" +
 	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\x12*\n" +
 	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\x12\x14\n" +
 	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12%\n" +

@@ -903,8 +903,8 @@ func (m *Cut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Epoch != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Epoch))
+	if m.RaftEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RaftEpoch))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2322,8 +2322,8 @@ func (m *Cut) SizeVT() (n int) {
 	if m.RestoreGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreGeneration))
 	}
-	if m.Epoch != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.Epoch))
+	if m.RaftEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RaftEpoch))
 	}
 	if len(m.PausedStores) > 0 {
 		l = 0
@@ -4959,9 +4959,9 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 			}
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RaftEpoch", wireType)
 			}
-			m.Epoch = 0
+			m.RaftEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4971,7 +4971,7 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.RaftEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -9865,9 +9865,9 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 17:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Epoch", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RaftEpoch", wireType)
 			}
-			m.Epoch = 0
+			m.RaftEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -9877,7 +9877,7 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Epoch |= uint64(b&0x7F) << shift
+				m.RaftEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

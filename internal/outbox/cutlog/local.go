@@ -47,7 +47,7 @@ func (l *Local) ApplyCut(index uint64, cut *outboxpb.Cut, headSchema *genpinv1.S
 
 // RequireHeadCheck returns an error unless a cut has followed the sequencer's latest cold start.
 func (l *Local) RequireHeadCheck() error {
-	if head := l.GetHeadCut(); head.GetEpoch() != replication.GetEpoch(l.config.Route.Group.GetTermState().Term) {
+	if head := l.GetHeadCut(); head.GetRaftEpoch() != replication.GetEpoch(l.config.Route.Group.GetTermState().Term) {
 		return newHeadCheckError(head.GetGeneration())
 	}
 	return nil
