@@ -33,7 +33,7 @@ func printSamples(t *testing.T, text string, isJSON bool) string {
 		Documents:          []*genpinv1.Document{{Id: text, Labels: []string{text}, Text: text}},
 	}
 	require.NoError(t, printResult(command, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {
-		writeContext(writer, request, response)
+		writeContext(writer, request, response, terminalStyle)
 	}))
 	status := &genpinv1.ClusterStatus{
 		UnreachableNodes: map[string]string{"a": text},

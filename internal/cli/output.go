@@ -55,6 +55,11 @@ func printResult[Result any](command *cobra.Command, result Result, writeText fu
 		}
 		return err
 	}
+	return writeAlignedText(command.OutOrStdout(), result, writeText)
+}
+
+// writeAlignedText writes the text form of printResult to output.
+func writeAlignedText[Result any](output io.Writer, result Result, writeText func(io.Writer, Result)) error {
 	var text bytes.Buffer
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	if message, ok := any(result).(proto.Message); ok {
@@ -66,7 +71,7 @@ func printResult[Result any](command *cobra.Command, result Result, writeText fu
 	if err := table.Flush(); err != nil {
 		return err
 	}
-	_, err := text.WriteTo(escapingWriter{command.OutOrStdout()})
+	_, err := text.WriteTo(escapingWriter{output})
 	return err
 }
 

@@ -12,6 +12,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/proto"
@@ -21,8 +22,18 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-// maxShownTextLength is how many characters of a document's text are printed without --json.
-const maxShownTextLength = 100
+// contextStyle adapts the text form of a response to its reader.
+type contextStyle struct {
+	// maxTextLength is how many characters of a document's text are shown.
+	maxTextLength int
+	// pageTokenName is the flag or argument that takes a page token.
+	pageTokenName string
+}
+
+var (
+	terminalStyle = contextStyle{maxTextLength: 100, pageTokenName: "--page-token"}
+	toolStyle     = contextStyle{maxTextLength: 4_000, pageTokenName: "page_token"}
+)
 
 var walkFilterPattern = regexp.MustCompile(`^([^=]+)=(\d{1,9}):(.+)$`)
 
@@ -63,7 +74,7 @@ func newReadCommand() *cobra.Command {
 			return err
 		}
 		return printResult(invocation.command, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {
-			writeContext(writer, request, response)
+			writeContext(writer, request, response, terminalStyle)
 			fmt.Fprintf(writer, "\nsession token\t%s\n", response.SessionToken)
 			if response.LeaseDuration != nil {
 				fmt.Fprintf(writer, "lease token\t%s (valid for %s)\n", response.LeaseToken, formatDuration(response.LeaseDuration))
@@ -171,7 +182,9 @@ func (f *readFlags) completeDocumentQuery() error {
 	return nil
 }
 
-func writeContext(writer io.Writer, request *genpinv1.GetContextRequest, response *genpinv1.GetContextResponse) {
+func writeContext(
+	writer io.Writer, request *genpinv1.GetContextRequest, response *genpinv1.GetContextResponse, style contextStyle,
+) {
 	fmt.Fprintf(writer, "generation %d, staleness %s\n", response.Generation, formatDuration(response.Staleness))
 	writeBlocker(writer, response.PublicationBlocker)
 	writeKeys(writer, response.Keys)
@@ -188,18 +201,27 @@ func writeContext(writer io.Writer, request *genpinv1.GetContextRequest, respons
 		fmt.Fprintf(writer, "  %s%s -> %s\t%s\n", strings.Repeat("  ", int(step.Hop)), edge, step.Target.GetId(), formatNode(step.Target))
 	}
 	if token := response.Walk.GetNextPageToken(); token != "" {
-		fmt.Fprintf(writer, "  more steps may follow: --page-token %s\n", token)
+		fmt.Fprintf(writer, "  more steps may follow: %s %s\n", style.pageTokenName, token)
 	}
 	if request.Documents != nil {
 		writeHeading(writer, "documents", len(response.Documents))
 	}
 	for _, document := range response.Documents {
 		attributes := strings.TrimSpace(strings.Join(document.Labels, " ") + " " + formatFields(document.Properties))
-		fmt.Fprintf(writer, "  %.3f\t%s\t%s\t%.*q\n", document.Score, document.Id, attributes, maxShownTextLength, document.Text)
+		text := style.quoteText(document.Text)
+		fmt.Fprintf(writer, "  %.3f\t%s\t%s\t%s\n", document.Score, document.Id, attributes, text)
 	}
 	if count := response.InvalidDocumentCount; count > 0 {
 		fmt.Fprintf(writer, "  invalid documents that were not searched: %d; \"genpin invalid\" lists them\n", count)
 	}
+}
+
+// quoteText returns the text of a document in quotes, and says so if it is truncated.
+func (s contextStyle) quoteText(text string) string {
+	if length := utf8.RuneCountInString(text); length > s.maxTextLength {
+		return fmt.Sprintf("%.*q (first %d of %d characters)", s.maxTextLength, text, s.maxTextLength, length)
+	}
+	return strconv.Quote(text)
 }
 
 func writeHeading(writer io.Writer, title string, itemCount int) {

@@ -191,7 +191,7 @@ func (l *localCluster) printDemo(request *genpinv1.GetContextRequest, response *
 	result.DemoRequest, result.DemoResponse = &jsonMessage{request}, &jsonMessage{response}
 	return printResult(l.command, result, func(writer io.Writer, result upResult) {
 		fmt.Fprint(writer, "\nOne read across three stores, all from ")
-		writeContext(writer, request, response)
+		writeContext(writer, request, response, terminalStyle)
 		fmt.Fprintf(writer, "\nThe data keeps changing. Repeat that read with:\n\n  curl -s http://%s/v1/context -d '%s'\n\n", result.GatewayHTTPAddresses[0], body)
 		writeUpResult(writer, result)
 	})

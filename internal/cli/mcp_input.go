@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+)
+
+// The bounds of a call are far below the gateway's, because its result takes up the model's context.
+const (
+	defaultToolDocumentCount = 5
+	maxToolDocumentCount     = 50
+	toolPageSize             = 100
+	maxTurnNameLength        = 200
+	maxSearchLength          = 8_000
+)
+
+// toolInput holds the arguments of a call. inputDescriptions explains them.
+type toolInput struct {
+	Turn      string    `json:"turn"`
+	ID        string    `json:"id,omitempty"`
+	Key       string    `json:"key,omitempty"`
+	Groups    []string  `json:"groups,omitempty"`
+	Walk      []toolHop `json:"walk,omitempty"`
+	PageToken string    `json:"page_token,omitempty"`
+	Search    string    `json:"search,omitempty"`
+	Where     string    `json:"where,omitempty"`
+	K         uint32    `json:"k,omitempty"`
+}
+
+type toolHop struct {
+	EdgeType  string `json:"edge_type"`
+	WhereEdge string `json:"where_edge,omitempty" jsonschema:"Predicate on the properties of the edge."`
+	WhereNode string `json:"where_node,omitempty" jsonschema:"Predicate on the properties of the node that it leads to."`
+	Features  bool   `json:"features,omitempty" jsonschema:"Also read the features of those nodes."`
+}
+
+var inputDescriptions = map[string]string{
+	"turn": "A name that you make up for the user's current message, such as \"battery-question-1\". " +
+		"Use it in all calls for that message, and a new one for the next message.",
+	"id":         "The entity whose features are read, and at which the walk starts.",
+	"key":        "Instead of id: NAME=VALUE of a unique key, such as \"phone=+15550100\".",
+	"groups":     "The feature groups to read. All by default.",
+	"walk":       "The hops to follow from the entity, in order.",
+	"page_token": "Continues a walk of this turn. Repeat its other arguments.",
+	"search":     "Finds the documents that are closest in meaning to this text.",
+	"where":      "Predicate that the documents of the search must match.",
+	"k":          fmt.Sprintf("The number of documents to find. %d by default.", defaultToolDocumentCount),
+}
+
+// convertToFlags returns the flags of "genpin read" that ask the same, except for the query vector.
+func (input toolInput) convertToFlags() (*readFlags, error) {
+	hasEntity := input.ID != "" || input.Key != ""
+	needsEntity := len(input.Groups) > 0 || len(input.Walk) > 0 || input.PageToken != ""
+	switch {
+	case !hasEntity && needsEntity:
+		return nil, errors.New("groups, walk and page_token need id or key")
+	case input.Search == "" && input.Where != "":
+		return nil, errors.New("where needs search")
+	case !hasEntity && input.Search == "":
+		return nil, errors.New("nothing to read: expected id, key or search")
+	}
+	flags := &readFlags{}
+	flags.entities.keyText = input.Key
+	flags.features.Groups = input.Groups
+	flags.walk.PageToken = input.PageToken
+	// Even without hops, the walk has the entity's node, and so tells a wrong id from one without features.
+	if hasEntity {
+		flags.walk.PageSize = toolPageSize
+	}
+	for index, hop := range input.Walk {
+		flags.walk.EdgeTypes = append(flags.walk.EdgeTypes, hop.EdgeType)
+		if hop.WhereEdge != "" {
+			flags.predicates.edges = append(flags.predicates.edges, fmt.Sprintf("%d:%s", index+1, hop.WhereEdge))
+		}
+		if hop.WhereNode != "" {
+			flags.predicates.nodes = append(flags.predicates.nodes, fmt.Sprintf("%d:%s", index+1, hop.WhereNode))
+		}
+		if hop.Features {
+			flags.entities.hops = append(flags.entities.hops, uint(index+1))
+		}
+	}
+	if input.Search != "" {
+		flags.documents.K = cmp.Or(input.K, defaultToolDocumentCount)
+	}
+	if input.Where != "" {
+		flags.predicates.documents = []string{input.Where}
+	}
+	return flags, nil
+}
