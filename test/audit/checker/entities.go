@@ -13,6 +13,10 @@ func (m *model) findKey(key *genpinv1.UniqueKey) version {
 	return m.tables[row.table][row.name]
 }
 
+func hasKeyReference(query *genpinv1.FeatureQuery) bool {
+	return slices.ContainsFunc(query.GetEntities(), func(reference *genpinv1.EntityReference) bool { return reference.Key != nil })
+}
+
 // getStartID returns the id at which the walk of query starts, or "".
 func (m *model) getStartID(query *genpinv1.WalkQuery) string {
 	if query.GetStartKey() == nil {

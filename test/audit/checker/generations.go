@@ -208,6 +208,9 @@ func (c *checker) checkStoreError(r *read) {
 	}
 	c.countCheck(NoFallback)
 	isNeeded := map[string]bool{"feature": r.request.Features != nil, "graph": r.request.Walk != nil, "document": r.request.Documents != nil}
+	if hasKeyReference(r.request.Features) {
+		isNeeded["graph"] = true // It holds the unique keys.
+	}
 	if !isNeeded[failure.Metadata["store"]] || failure.Metadata["shard"] == "" {
 		c.addViolation(NoFallback, "%s failed with %v, but its metadata %v names no shard of a store that it reads", describeCall(r.call), failure, failure.Metadata)
 	}
