@@ -104,14 +104,25 @@ func (a *admission) buildRules(head *cutlog.Head) ingest.Rules {
 	return ingest.Rules{Schema: head.SchemaIndex, FormatVersion: head.GetFormatVersion(), MissingCapabilities: a.missingCapabilities}
 }
 
-// checkSourceMarker refuses a marker from the future, which would hide the lag of its source.
-func (a *admission) checkSourceMarker(ctx context.Context, marker uint64) error {
-	if marker <= a.cuts.GetHead().GetGeneration() {
+// checkSourceMarker refuses a marker from the future or from a discarded generation. Either would hide the lag of its
+// source.
+func (a *admission) checkSourceMarker(ctx context.Context, marker uint64) (err error) {
+	if marker == 0 {
 		return nil
 	}
-	head, err := a.cuts.SyncHead(ctx)
-	if err == nil && marker > head.Generation {
-		return apierror.NewInvalidField("source_marker", marker, "expected a marker that CreateSourceMarker returned, which is at most %d", head.Generation)
+	head := a.cuts.GetHead()
+	if marker > head.GetGeneration() {
+		if head, err = a.cuts.SyncHead(ctx); err != nil {
+			return err
+		}
 	}
-	return err
+	switch {
+	case marker > head.Generation:
+		return apierror.NewInvalidField("source_marker", marker,
+			"expected a marker that CreateSourceMarker returned, which is at most %d", head.Generation)
+	case head.Lineage.HasSkipped(marker):
+		return apierror.NewInvalidField("source_marker", marker,
+			"expected a new marker, because a rollback of the cluster's disks has discarded this one")
+	}
+	return nil
 }

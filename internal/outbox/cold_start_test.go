@@ -309,3 +309,26 @@ func TestArchiveContinuesAfterAnUnreadableSegment(t *testing.T) {
 	a.startNodes()
 	a.waitForChain(0, a.appendTransactions(1))
 }
+
+// The coordinators would date such a marker after the rollback, and so understate the lag of its source.
+func TestMarkerOfADiscardedGenerationIsRefused(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, singleNode)
+	stream := c.openStream("orders")
+	oldDisks := c.copyDisks()
+	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	discarded := requireCall(c, testClient.CreateSourceMarker, &genpinv1.CreateSourceMarkerRequest{}).Marker
+	c.stopAllNodes()
+	c.disks = oldDisks
+	c.newestGeneration.Store(0)
+	c.replaceLocation()
+	c.startNodes()
+	request := newAppend(stream, 1, 1)
+	request.SourceMarker = requireCall(c, testClient.CreateSourceMarker, &genpinv1.CreateSourceMarkerRequest{}).Marker
+	require.Greater(t, request.SourceMarker, discarded)
+	_, err := callAnyNode(c, testClient.Append, request)
+	require.ErrorContains(t, err, "follows_source", "a valid marker reaches the check of its stream")
+	request.SourceMarker = discarded
+	_, err = callAnyNode(c, testClient.Append, request)
+	require.ErrorContains(t, err, "a rollback")
+}

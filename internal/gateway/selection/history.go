@@ -69,6 +69,13 @@ func (t *Tracker) checkTokenHistory(pin *Pin) *apierror.Error {
 	case pin.HasTokenWithoutHistory && !token.IsFirstReleaseHistory(historyID):
 		return apierror.New(apierror.HistoryMismatch, "a token of the request belongs to a history of the first release, but this gateway serves history %016x; %s",
 			historyID, advice)
+	}
+	return nil
+}
+
+// checkTokenAncestry returns an error if the known lineage has skipped the generation of one of the read's tokens.
+func (t *Tracker) checkTokenAncestry(pin *Pin) *apierror.Error {
+	switch {
 	case t.lineage.HasSkipped(pin.Session):
 		return newDiscardedError("session_token", pin.Session)
 	case t.lineage.HasSkipped(pin.Lease):

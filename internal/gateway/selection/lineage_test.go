@@ -37,6 +37,9 @@ func TestTokensAreComparedByAncestry(t *testing.T) {
 		for _, pin := range []*Pin{{Session: generation}, {Lease: generation}, {Session: generation, Lease: first},
 			{Session: first, EarlierSessions: []uint64{generation}}} {
 			pin.HistoryID = lineageHistoryID
+			action, _, _ := tracker.Select(pin, 0, true)
+			require.Equal(t, isValid, action == Proceed, "pin %+v", pin)
+			pin.Confirm(first)
 			_, _, err := tracker.Select(pin, 0, true)
 			require.Equal(t, isValid, err == nil, "pin %+v: %v", pin, err)
 		}
@@ -68,4 +71,50 @@ func TestConfirmationOfALowerBranchReplacesTheKnownOne(t *testing.T) {
 	current := lineage.Lineage(nil).BeginEpoch(30, 1, 1000)
 	tracker.confirmGeneration(current.FindNext(30), current)
 	require.Equal(t, current.FindNext(30), tracker.GetPublished())
+}
+
+// The discarded generations had commits of the source that the later, higher ones lack.
+func TestFreshnessOfADiscardedGenerationIsForgotten(t *testing.T) {
+	for _, isAnnouncedFirst := range []bool{false, true} {
+		tracker := newLineageTracker()
+		discarded := &genpinv1.Publication{HistoryId: lineageHistoryID, PublishedGeneration: 20, Floor: 15}
+		confirmSources(tracker, discarded, 100*second, newCRM(0))
+
+		epochs := lineage.Lineage(nil).BeginEpoch(10, 1, 0)
+		first := epochs.FindNext(10)
+		current := &genpinv1.Publication{HistoryId: lineageHistoryID, PublishedGeneration: first, Floor: 1, Lineage: epochs}
+		if isAnnouncedFirst {
+			tracker.ObservePublication(current)
+		}
+		confirmSources(tracker, current, 101*second, newCRM(-1))
+		require.False(t, tracker.GetGrant(newConfirmedPin(contractRead, first, 101*second), first, 101*second).IsStalenessKnown)
+		require.True(t, tracker.GetGrant(newConfirmedPin(usageRead, first, 101*second), first, 101*second).IsStalenessKnown)
+		require.EqualValues(t, 1, tracker.GetFloor())
+	}
+}
+
+// A rollback of the backup location lets the next epoch begin among the numbers that the known lineage skips.
+func TestTokenIsRefusedOnlyByAConfirmedLineage(t *testing.T) {
+	tracker := newLineageTracker()
+	discarded := lineage.Lineage(nil).BeginEpoch(10, 1, 9000)
+	tracker.confirmGeneration(discarded.FindNext(10), discarded)
+	current := lineage.Lineage(nil).BeginEpoch(10, 1, 1000)
+	first := current.FindNext(10)
+	pins := []*Pin{{HistoryID: lineageHistoryID, Session: first}, {HistoryID: lineageHistoryID, Lease: first}}
+	for _, pin := range pins {
+		action, _, _ := tracker.Select(pin, 0, true)
+		require.Equal(t, AwaitConfirmation, action)
+	}
+	withoutCoordinators := &Pin{HistoryID: lineageHistoryID, Lease: first}
+	withoutCoordinators.TrustLease()
+	action, _, _ := tracker.Select(withoutCoordinators, 0, true)
+	require.Equal(t, Fail, action)
+
+	tracker.confirmGeneration(first, current)
+	for _, pin := range pins {
+		pin.Confirm(first)
+		action, generation, _ := tracker.Select(pin, 0, true)
+		require.Equal(t, Proceed, action)
+		require.Equal(t, first, generation)
+	}
 }

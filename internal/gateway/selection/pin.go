@@ -85,6 +85,13 @@ func (t *Tracker) Select(pin *Pin, now time.Duration, canSpeculate bool) (Action
 	if err := t.checkTokenHistory(pin); err != nil {
 		return Fail, 0, err
 	}
+	if err := t.checkTokenAncestry(pin); err != nil {
+		// The known lineage may itself be the discarded one.
+		if !pin.isConfirmed && !pin.isLeaseTrusted {
+			return AwaitConfirmation, 0, nil
+		}
+		return Fail, 0, err
+	}
 	switch {
 	case pin.Lease != 0:
 		return t.selectLease(pin)
@@ -165,7 +172,7 @@ func (t *Tracker) ExplainMissedBound(pin *Pin, now time.Duration) *apierror.Erro
 
 // Release decides whether the results of an execution at generation may be returned at now.
 func (t *Tracker) Release(pin *Pin, generation uint64, now time.Duration) (Action, *apierror.Error) {
-	if err := t.checkTokenHistory(pin); err != nil {
+	if err := cmp.Or(t.checkTokenHistory(pin), t.checkTokenAncestry(pin)); err != nil {
 		return Fail, err
 	}
 	switch {

@@ -82,6 +82,9 @@ func (t *Tracker) GetFloor() uint64 { return t.floor }
 
 // ObservePublication records an announcement of any leader, current or deposed.
 func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
+	if lineage.Lineage(publication.Lineage).HasSkipped(t.published) {
+		t.forgetBranch()
+	}
 	historyID := t.history.adoptID(publication.HistoryId)
 	if publication.HistoryId != 0 && publication.HistoryId != historyID && t.historyError == nil {
 		t.historyError = apierror.New(apierror.HistoryMismatch,
@@ -116,6 +119,14 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	t.oldestSource = publication.OldestSource
 	if publication.IsSourceUnreported {
 		t.forgetFreshness()
+	}
+}
+
+// forgetBranch forgets every publication, because a rollback has discarded the newest. Its freshness and its floor do
+// not hold for the generations that replace it. The caches stay valid.
+func (t *Tracker) forgetBranch() {
+	if t.historyError == nil {
+		*t = *NewTracker(t.history, t.leaseTTL, t.grantWindow, t.hasShardPassed)
 	}
 }
 
@@ -156,9 +167,9 @@ func (t *Tracker) getBlocker() *genpinv1.PublicationBlocker {
 
 // ObserveConfirmation records a confirmation.
 func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
-	// An undone rollback can continue at lower numbers if the backup location was replaced too. The caches stay valid.
-	if t.historyError == nil && t.lineage.HasSkipped(confirmation.Publication.PublishedGeneration) {
-		*t = *NewTracker(t.history, t.leaseTTL, t.grantWindow, t.hasShardPassed)
+	// An undone rollback can continue at lower numbers if the backup location was replaced too.
+	if t.lineage.HasSkipped(confirmation.Publication.PublishedGeneration) {
+		t.forgetBranch()
 	}
 	t.isUnconfirmed = false
 	t.ObservePublication(confirmation.Publication)
