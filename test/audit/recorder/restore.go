@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
 
@@ -12,10 +13,13 @@ import (
 func (r *Recorder) ScanRestoredCluster(ctx context.Context, lost *Recorder) error {
 	r.keyScans = lost.keyScans
 	r.markerScans = lost.markerScans
+	c := r.newClient()
+	if err := c.deleteLaggingSources(ctx); err != nil {
+		return err
+	}
 	if err := r.runScans(ctx, ""); err != nil {
 		return err
 	}
-	c := r.newClient()
 	streams := []string{goProducerStream, smallStagingStream, largeStagingStream}
 	for index := range producerCount {
 		streams = append(streams, fmt.Sprint("stream-", index))
@@ -37,4 +41,24 @@ func (r *Recorder) ScanRestoredCluster(ctx context.Context, lost *Recorder) erro
 		_ = c.callOnce(history.GetContext, request, &genpinv1.GetContextResponse{}, callTimeout)
 	}
 	return nil
+}
+
+// deleteLaggingSources returns once a default read succeeds. A stream that followed a source at the restored generation
+// has no producer in this cluster, and so rightly fails the reads of its data until it is deleted.
+func (c *client) deleteLaggingSources(ctx context.Context) error {
+	request := buildFeatureScan(c.getSharedSpace().formatNodeID(0, 0))
+	for {
+		failure := c.callOnce(history.GetContext, request, &genpinv1.GetContextResponse{}, callTimeout)
+		if failure == nil {
+			return nil
+		}
+		if failure.Reason == "SOURCE_LAGGING" {
+			if err := (&producer{client: c, stream: failure.Metadata["stream"]}).deleteStream(ctx); err != nil {
+				return err
+			}
+		}
+		if wait.Sleep(ctx, retryDelay) != nil {
+			return fmt.Errorf("no read of the restored cluster succeeded: %w", failure)
+		}
+	}
 }
