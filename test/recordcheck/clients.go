@@ -1,0 +1,220 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/genproto/googleapis/rpc/errdetails"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/test/audit/history"
+)
+
+const (
+	callTimeout = time.Second
+	retryDelay  = 20 * time.Millisecond
+	readerCount = 16
+	ownerCount  = 4
+	// dropFromSchema is recorded like history.ExtendSchema.
+	dropFromSchema history.Method = "DropFromSchema"
+)
+
+var routes = map[history.Method]struct {
+	name      string
+	isGateway bool
+}{
+	history.Append:             {genpinv1.AppendService_Append_FullMethodName, false},
+	history.OpenStream:         {genpinv1.AppendService_OpenStream_FullMethodName, false},
+	history.CreateSourceMarker: {genpinv1.AppendService_CreateSourceMarker_FullMethodName, false},
+	history.ExtendSchema:       {genpinv1.AdminService_ExtendSchema_FullMethodName, true},
+	dropFromSchema:             {genpinv1.AdminService_DropFromSchema_FullMethodName, true},
+	history.GetContext:         {genpinv1.ReadService_GetContext_FullMethodName, true},
+}
+
+// clients holds what the writers and readers share.
+type clients struct {
+	writer                *history.Writer
+	seed                  uint64
+	gateways, outboxNodes []*grpc.ClientConn
+	// lastReceipt is the newest receipt of any writer, and lastWriteTime is when its request was sent.
+	lastReceipt   atomic.Pointer[genpinv1.AppendResponse]
+	lastWriteTime atomic.Int64
+	// lastReadTime is when the newest successful default read of all three stores was sent.
+	lastReadTime atomic.Int64
+	// schemas caches the schemas of packed rows for good, by history id and schema generation.
+	schemas sync.Map
+
+	mutex sync.Mutex
+	// stamps has an element for each transaction, and addedNames one for each requested schema extension.
+	stamps, addedNames []string
+	// grants samples the responses whose tokens later reads use.
+	grants []*genpinv1.GetContextResponse
+}
+
+func newClients(config *cluster.Config, writer *history.Writer, seed uint64) (*clients, error) {
+	c := &clients{writer: writer, seed: seed}
+	parameters := grpc.ConnectParams{
+		Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 1, MaxDelay: retryDelay},
+		MinConnectTimeout: callTimeout,
+	}
+	for _, node := range config.ListNodes() {
+		connections := map[cluster.Role]*[]*grpc.ClientConn{
+			cluster.RoleGateway: &c.gateways, cluster.RoleOutbox: &c.outboxNodes,
+		}[node.Role]
+		if connections == nil {
+			continue
+		}
+		connection, err := grpc.NewClient("passthrough:///"+node.Address,
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters))
+		if err != nil {
+			return nil, err
+		}
+		*connections = append(*connections, connection)
+	}
+	return c, nil
+}
+
+func (c *clients) close() {
+	for _, connection := range append(c.gateways, c.outboxNodes...) {
+		_ = connection.Close()
+	}
+}
+
+// start runs the writers, sources and readers until stop is called.
+func (c *clients) start(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	var clientCount uint64
+	startClient := func(run func(random *rand.Rand)) {
+		clientCount++
+		random := rand.New(rand.NewPCG(c.seed, clientCount))
+		running.Go(func() { run(random) })
+	}
+	for index := range ownerCount {
+		startClient(func(random *rand.Rand) { c.runOwner(ctx, random, index) })
+	}
+	for _, stream := range []string{featureSource, edgeSource} {
+		startClient(func(random *rand.Rand) { c.runSource(ctx, random, stream) })
+	}
+	for range readerCount {
+		startClient(func(random *rand.Rand) { c.runReader(ctx, random) })
+	}
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// call makes one attempt on a random node, and records it.
+func (c *clients) call(method history.Method, request, response proto.Message) *history.Error {
+	connections := c.outboxNodes
+	if routes[method].isGateway {
+		connections = c.gateways
+	}
+	index := rand.IntN(len(connections))
+	// ExtendSchema waits for the publication of its change.
+	timeout := callTimeout
+	if method == history.ExtendSchema || method == dropFromSchema {
+		timeout *= 3
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	sent := c.writer.GetTime()
+	failure := convertError(connections[index].Invoke(ctx, routes[method].name, request, response))
+	received := c.writer.GetTime()
+	if read, isRead := response.(*genpinv1.GetContextResponse); isRead && failure == nil && !c.unpackRows(read) {
+		return &history.Error{Message: "the schema of a packed row is not available"}
+	}
+	call, err := history.NewCall(method, fmt.Sprint("node ", index), sent, received, request, response, failure)
+	if err != nil {
+		panic(err) // Every message is valid.
+	}
+	c.writer.Write(history.Record{Call: call})
+	return failure
+}
+
+// repeatCall repeats a call until it succeeds, is refused, or ctx ends. It reports whether it succeeded.
+func (c *clients) repeatCall(ctx context.Context, method history.Method, request, response proto.Message) bool {
+	for {
+		failure := c.call(method, request, response)
+		if failure == nil {
+			return true
+		}
+		if wait.Sleep(ctx, retryDelay) != nil || failure.IsRefusal() {
+			return false
+		}
+	}
+}
+
+func convertError(err error) *history.Error {
+	if err == nil {
+		return nil
+	}
+	converted := status.Convert(err)
+	failure := &history.Error{Code: converted.Code(), Message: converted.Message()}
+	for _, detail := range converted.Details() {
+		if info, isInfo := detail.(*errdetails.ErrorInfo); isInfo {
+			failure.Reason = info.Reason
+			failure.Metadata = info.Metadata
+		}
+	}
+	return failure
+}
+
+// waitForService waits until an append and a default read have succeeded that were sent after the call.
+func (c *clients) waitForService(ctx context.Context) error {
+	start := int64(c.writer.GetTime())
+	return wait.Poll(ctx, retryDelay, recoveryTimeout, func() error {
+		if min(c.lastWriteTime.Load(), c.lastReadTime.Load()) < start {
+			return fmt.Errorf("no service since %v: the last append was at %v, and the last read at %v",
+				time.Duration(start), time.Duration(c.lastWriteTime.Load()), time.Duration(c.lastReadTime.Load()))
+		}
+		return nil
+	})
+}
+
+// scanMarkers reads the marker of every transaction.
+func (c *clients) scanMarkers(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
+	defer cancel()
+	barrier := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: c.buildMarker(c.newStamp("barrier"))}}}
+	receipt := &genpinv1.AppendResponse{}
+	if failure := c.call(history.Append, barrier, receipt); failure != nil {
+		return fmt.Errorf("append before the scan: %w", failure)
+	}
+	var group errgroup.Group
+	group.SetLimit(readerCount)
+	for _, stamp := range c.stamps {
+		request := &genpinv1.GetContextRequest{
+			Features:     &genpinv1.FeatureQuery{EntityId: stamp, Groups: []string{baseGroup}},
+			SessionToken: receipt.SessionToken,
+		}
+		group.Go(func() error {
+			if !c.repeatCall(ctx, history.GetContext, request, &genpinv1.GetContextResponse{}) {
+				return fmt.Errorf("the marker %s is not readable", stamp)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func pickElement[T any](random *rand.Rand, elements ...T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func drawDuration(random *rand.Rand, maximum time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(maximum)))
+}
