@@ -86,7 +86,9 @@ func (p *pass) startSearches() {
 	maxPrivateShare := min(worker.kernels.PanelCost, 2) / kernel.LaneCount
 	for _, s := range p.searches {
 		s.vector.prepare(worker.kernels, s.padded, worker.kernels.QueryLimit)
-		worker.selectRows(s, &p.view)
+		if tailTime := worker.selectRows(s, &p.view); tailTime > 0 {
+			p.index.chargeTailTime(tailTime)
+		}
 		for i, source := range p.sorted {
 			selected := &s.selections[i]
 			rowCount := len(source.rows)

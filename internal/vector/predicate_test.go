@@ -65,6 +65,28 @@ func TestPredicatesAgreeWithNaiveEvaluator(t *testing.T) {
 	}
 }
 
+// A range visits every key of a tail. That must lead to a minor merge even if no row matches, and so none is scanned.
+func TestPredicateOnTailsIsChargedToTheirBudget(t *testing.T) {
+	m := newModel(t, Options{Dimension: 2, Metric: Cosine})
+	index := m.indexes[0]
+	index.stopMerging()
+	index.merger.Wait()
+	for number := range 2000 {
+		properties, err := structpb.NewStruct(map[string]any{"price": number})
+		require.NoError(t, err)
+		m.putWithProperties(fmt.Sprint(number), []float32{1, 0}, 1, properties)
+	}
+	source, err := predicate.Parse("price < 0")
+	require.NoError(t, err)
+	program, refusal := predicate.Compile("", source, predicate.InSearchQuery)
+	require.Nil(t, refusal)
+
+	index.tailScanBudget.Store(0)
+	result := m.search(Query{Generation: 1, Vector: []float32{1, 0}, K: 1, Predicate: program})[0]
+	require.NoError(t, compareResult(result, nil))
+	require.Negative(t, index.tailScanBudget.Load())
+}
+
 // BenchmarkPredicate searches documents that have a distinct time each, a language and a model.
 func BenchmarkPredicate(b *testing.B) {
 	const rowCount = 200_000

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
@@ -77,8 +78,9 @@ type prunedSegment struct {
 	probe      *probe
 }
 
-// selectRows fills the selections of a search, one per segment of pinned.
-func (s *scanner) selectRows(query *search, pinned *view) {
+// selectRows fills the selections of a search, one per segment of pinned. It returns the time that the query's
+// predicate took on the tails, where a range visits every key.
+func (s *scanner) selectRows(query *search, pinned *view) (tailTime time.Duration) {
 	query.selections = resizeSlice(query.selections, len(pinned.segments))
 	s.pruned = s.pruned[:0]
 	matchCount, rowCount := 0, 0
@@ -88,7 +90,12 @@ func (s *scanner) selectRows(query *search, pinned *view) {
 			continue
 		}
 		rows := span{0, source.rowCount.Load()}
-		if selected.isFiltered = query.isFiltered(); selected.isFiltered {
+		selected.isFiltered = query.isFiltered()
+		if isTail := i >= len(pinned.sorted); isTail && query.request.Predicate != nil {
+			start := time.Now()
+			source.evaluateFilters(query, &selected.matches, s.filterScratch[:])
+			tailTime += time.Since(start)
+		} else if selected.isFiltered {
 			source.evaluateFilters(query, &selected.matches, s.filterScratch[:])
 		}
 		if i < len(pinned.sorted) {
@@ -109,6 +116,7 @@ func (s *scanner) selectRows(query *search, pinned *view) {
 		}
 	}
 	clear(s.pruned)
+	return tailTime
 }
 
 // prepareProbes sets s.probes. Segments with one anchor set are adjacent, and share a probe.
