@@ -2,7 +2,9 @@
 
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
+from typing import Any
 
+import numpy as np
 import pytest
 
 import genpin
@@ -54,6 +56,12 @@ def test_chains_are_flat() -> None:
     for number in range(1, 30):
         chain |= Property("p") == number
     assert len(chain.message.any_of) == 30
+
+
+def test_numpy_scalar_counts_alike_on_both_sides() -> None:
+    price: Any = np.float32(19.9)
+    assert list((price == Property("p")).message.values) == ["19.9"]
+    assert (price >= Property("p")).message == (Property("p") <= price).message
 
 
 def test_mistakes_are_refused(client: genpin.Client) -> None:

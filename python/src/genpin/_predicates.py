@@ -69,6 +69,9 @@ def _infer_type(field: str, value: Any) -> str:
 class _Subject:
     """What Property and Label share: equality with one value, with any of several, or with those of a FromWalk."""
 
+    # Otherwise a NumPy scalar on the left is converted first, and a float32 no longer counts as its shortest decimal.
+    __array_ufunc__ = None
+
     def __eq__(self, value: object) -> Predicate:  # type: ignore[override]
         return self._compare(read_pb2.OPERATOR_EQUAL, value)
 
