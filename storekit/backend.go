@@ -80,7 +80,9 @@ type SearchResult struct {
 	Hits []*genpinv1.SearchHit
 	// InvalidDocumentCount is the number of the shard's documents that are marks at the query's generation.
 	InvalidDocumentCount uint64
-	Err                  error
+	// MissingVectorCount is the number of its other shared documents that have no usable vector of the query's name.
+	MissingVectorCount uint64
+	Err                error
 	// Release is optional. The replica calls it at most once, after its last use of Hits, so that their memory can be reused.
 	Release func()
 }

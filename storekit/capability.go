@@ -15,11 +15,18 @@ const (
 	// InvalidItems says that the Backend counts the values for which IsMark holds, in Statistics.InvalidItemCount.
 	// A Searcher also skips them, and counts them in SearchResult.InvalidDocumentCount.
 	InvalidItems = cluster.CapabilityInvalidItems
-	// DocumentsWithoutVector says that a Searcher stores a StoredDocument that has no vector, and never returns it as a hit.
+	// DocumentsWithoutVector says that a Searcher stores a StoredDocument that has no vector, never returns it as a hit
+	// for the default vector, and counts it in SearchResult.MissingVectorCount.
 	DocumentsWithoutVector = cluster.CapabilityDocumentsWithoutVector
 	// DocumentProperties says that a Searcher returns the properties of a StoredDocument with its labels, and applies
 	// SearchQuery.Predicate, for example with CompilePredicate. Without it, a Searcher gets no query with a predicate.
 	DocumentProperties = cluster.CapabilityDocumentProperties
+	// NamedVectors says that a Searcher stores the rows for which DecodeDocumentRow gives a VectorName, and applies
+	// SearchQuery.VectorName. Without it, a Searcher gets no query with that field.
+	NamedVectors = cluster.CapabilityNamedVectors
+	// OwnDocuments says that a Searcher stores the rows for which DecodeDocumentRow gives an OwnerID, answers lookups and
+	// scans of them, and leaves them out of every search and its counts. A gateway ranks them.
+	OwnDocuments = cluster.CapabilityOwnDocuments
 )
 
 // CapabilityLister is the optional method of a Backend that has capabilities.
@@ -43,3 +50,11 @@ const MarkPrefix = storewire.MarkPrefix
 
 // IsMark reports whether the value of a put is the mark of an invalid item. A lookup returns it like any other value.
 func IsMark(value []byte) bool { return storewire.IsMark(value) }
+
+// DocumentRow identifies a row of the document store.
+type DocumentRow = storewire.DocumentRow
+
+// DecodeDocumentRow returns what the key and subkey of a mutation of the document store stand for.
+func DecodeDocumentRow(key, subkey []byte) DocumentRow {
+	return storewire.DecodeDocumentRow(key, subkey)
+}

@@ -104,8 +104,11 @@ func writeMarks(writer io.Writer, response *genpinv1.ListItemsResponse) {
 	fmt.Fprintln(writer, "STORE\tITEM\tROW\tCOLUMN\tCAUSE")
 	for _, mark := range response.Marks {
 		item := mark.Item
-		key := slices.DeleteFunc([]string{item.GetId(), item.GetGroup(), item.GetKeyName(), item.GetEdgeType(), item.GetTargetId()},
-			func(part string) bool { return part == "" })
+		key := []string{
+			item.GetOwnerId(), item.GetId(), item.GetGroup(), item.GetKeyName(), item.GetEdgeType(), item.GetTargetId(),
+			item.GetVectorName(),
+		}
+		key = slices.DeleteFunc(key, func(part string) bool { return part == "" })
 		fmt.Fprintf(writer, "%s\t%s\t%s\t%s\t%s\n",
 			apierror.GetStoreName(mark.Store), strings.Join(key, " "), mark.Row, mark.Column, mark.Cause)
 	}

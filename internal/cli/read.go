@@ -48,6 +48,7 @@ type readFlags struct {
 	filters, walkFilters []string
 	predicates           predicateFlags
 	entities             entityFlags
+	ownerHop             uint32
 	sessionToken         string
 	leaseToken           string
 	maxStaleness         time.Duration
@@ -90,6 +91,10 @@ func newReadCommand() *cobra.Command {
 	flags.Uint32Var(&options.walk.PageSize, "page-size", 0, "most steps of the walk (default 1000)")
 	flags.StringVar(&options.walk.PageToken, "page-token", "", "continue the walk of an earlier read")
 	flags.StringVar(&options.vector, "vector", "", "query vector, as numbers separated by commas")
+	flags.StringVar(&options.documents.VectorName, "vector-name", "", "named vector to search (default: the vector that has no name)")
+	flags.StringArrayVar(&options.documents.Ids, "document", nil, "id of a document to fetch, instead of a search; may be repeated")
+	flags.StringVar(&options.documents.OwnerId, "owner", "", "entity whose own documents are read with the shared ones")
+	flags.Uint32Var(&options.ownerHop, "owner-hop", 0, "instead of --owner: the node at this hop of the walk; 0 is ID, or the entity of --key")
 	flags.Uint32VarP(&options.documents.K, "k", "k", 0, "number of documents (default 20)")
 	flags.StringArrayVar(&options.filters, "filter", nil, "NAME=VALUE: a label that documents must have; repeat a NAME to allow several values")
 	flags.StringArrayVar(&options.walkFilters, "filter-from-walk", nil, "NAME=HOP:PROPERTY: allow the values of that property of the nodes at that hop")
@@ -123,7 +128,10 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 	if !f.omitsFeatures && f.features.SizeVT() > 0 {
 		fromFlags.Features = &f.features
 	}
-	if f.walk.SizeVT() > 0 || f.omitsFeatures {
+	if command.Flags().Changed("owner-hop") {
+		f.documents.Owner = &genpinv1.EntityReference{WalkHop: &f.ownerHop}
+	}
+	if f.walk.SizeVT() > 0 || f.omitsFeatures || f.documents.Owner != nil {
 		f.entities.completeWalkQuery(&f.walk, id)
 		fromFlags.Walk = &f.walk
 	}
@@ -144,7 +152,7 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 	proto.Merge(request, fromFlags)
 	request.MaxStaleness = cmp.Or(fromFlags.MaxStaleness, request.MaxStaleness)
 	if request.Features == nil && request.Walk == nil && request.Documents == nil {
-		return nil, errors.New("nothing to read: expected an ID, --vector or --request")
+		return nil, errors.New("nothing to read: expected an ID, --vector, --document or --request")
 	}
 	return request, nil
 }
@@ -208,8 +216,14 @@ func writeContext(
 	}
 	for _, document := range response.Documents {
 		attributes := strings.TrimSpace(strings.Join(document.Labels, " ") + " " + formatFields(document.Properties))
+		if document.OwnerId != "" {
+			attributes = strings.TrimSpace("(own) " + attributes)
+		}
 		text := style.quoteText(document.Text)
 		fmt.Fprintf(writer, "  %.3f\t%s\t%s\t%s\n", document.Score, document.Id, attributes, text)
+	}
+	if count := response.MissingVectorCount; count > 0 {
+		fmt.Fprintf(writer, "  documents that were not searched because they lack a current vector: %d\n", count)
 	}
 	if count := response.InvalidDocumentCount; count > 0 {
 		fmt.Fprintf(writer, "  invalid documents that were not searched: %d; \"genpin invalid\" lists them\n", count)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -26,7 +27,7 @@ func newSchemaCommand() *cobra.Command {
 	})
 	command.AddCommand(newClientCommand(&cobra.Command{
 		Use:   "extend FILE",
-		Short: "Add the groups, columns, document settings, edge types and labels of a JSON file (\"-\" for standard input)",
+		Short: "Add the groups, columns, vectors, edge types and labels of a JSON file (\"-\" for standard input)",
 		Example: `  echo '{"feature_groups": [{"name": "usage", "columns": [{"name": "data_gb", "type": "COLUMN_TYPE_FLOAT64"}]}],
          "documents": {"dimension": 128, "metric": "METRIC_COSINE"}}' | genpin schema extend -`,
 		Args: cobra.ExactArgs(1),
@@ -61,7 +62,32 @@ func newSchemaCommand() *cobra.Command {
 		}
 		return dropFromSchema(invocation, request)
 	}))
+	command.AddCommand(newDropVectorCommand())
 	return command
+}
+
+func newDropVectorCommand() *cobra.Command {
+	request := &genpinv1.DropFromSchemaRequest{}
+	command := newClientCommand(&cobra.Command{
+		Use:   "drop-vector [NAME...]",
+		Short: "Refuse all later searches and writes of vectors, and keep the documents; this cannot be undone",
+	}, func(invocation *invocation) error {
+		request.Vectors = invocation.arguments
+		if request.SizeVT() == 0 {
+			return errors.New("nothing to drop: expected a NAME or --default")
+		}
+		return dropFromSchema(invocation, request)
+	})
+	command.Flags().BoolVar(&request.DefaultVector, "default", false, "drop the vector that has no name")
+	return command
+}
+
+// formatVector describes a vector, which is dropped unless endGeneration is 0.
+func formatVector(dimension uint32, metric genpinv1.Metric, endGeneration uint64) string {
+	if endGeneration != 0 {
+		return fmt.Sprint("dropped at generation ", endGeneration)
+	}
+	return fmt.Sprintf("%d dimensions, %s", dimension, formatEnum(metric, "METRIC_"))
 }
 
 func dropFromSchema(invocation *invocation, request *genpinv1.DropFromSchemaRequest) error {
@@ -77,7 +103,10 @@ func dropFromSchema(invocation *invocation, request *genpinv1.DropFromSchemaRequ
 func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
 	fmt.Fprintf(writer, "version\t%d\n", schema.Version)
 	if documents := schema.Documents; documents != nil {
-		fmt.Fprintf(writer, "documents\t%d dimensions, %s\n", documents.Dimension, formatEnum(documents.Metric, "METRIC_"))
+		fmt.Fprintf(writer, "documents\t%s\n", formatVector(documents.Dimension, documents.Metric, documents.EndGeneration))
+	}
+	for _, vector := range schema.Vectors {
+		fmt.Fprintf(writer, "vector %s\t%s\n", quoteIfUnsafe(vector.Name), formatVector(vector.Dimension, vector.Metric, vector.EndGeneration))
 	}
 	var rows []string
 	for _, group := range schema.FeatureGroups {

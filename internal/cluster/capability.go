@@ -13,10 +13,15 @@ const (
 	CapabilityInvalidItems           Capability = "invalid_items"
 	CapabilityDocumentsWithoutVector Capability = "documents_without_vector"
 	CapabilityDocumentProperties     Capability = "document_properties"
+	CapabilityNamedVectors           Capability = "named_vectors"
+	CapabilityOwnDocuments           Capability = "own_documents"
 )
 
 // Capabilities lists every capability.
-var Capabilities = []Capability{CapabilityInvalidItems, CapabilityDocumentsWithoutVector, CapabilityDocumentProperties}
+var Capabilities = []Capability{
+	CapabilityInvalidItems, CapabilityDocumentsWithoutVector, CapabilityDocumentProperties,
+	CapabilityNamedVectors, CapabilityOwnDocuments,
+}
 
 func validateMissingCapabilities(kind StoreKind, missing []Capability) error {
 	if kind != StoreDocument && len(missing) > 0 {

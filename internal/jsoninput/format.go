@@ -39,13 +39,14 @@ type fieldFormat struct {
 }
 
 var (
-	idFieldNames = []string{"id", "entity_id", "source_id", "target_id", "start_node_id", "value"}
+	idFieldNames = []string{"id", "entity_id", "source_id", "target_id", "start_node_id", "value", "owner_id", "ids"}
 
 	// maxCountByField has the lists whose limit is below MaxEventsPerRequest, which bounds all others.
 	maxCountByField = map[protoreflect.FullName]int{
 		"genpin.v1.PutDocument.labels":    limits.MaxLabelsPerDocument,
 		"genpin.v1.DocumentQuery.filters": limits.MaxFilters,
 		"genpin.v1.FeatureQuery.entities": limits.MaxEntities,
+		"genpin.v1.DocumentQuery.ids":     limits.MaxFetchedDocuments,
 		"genpin.v1.LabelFilter.values":    limits.MaxFilterValues,
 		"genpin.v1.WalkQuery.filters":     limits.MaxWalkHops,
 		"genpin.v1.Predicate.all_of":      limits.MaxComparisons,

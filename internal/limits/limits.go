@@ -17,6 +17,8 @@ const (
 	MaxLabelBytes        = 1024
 	MaxLabelsPerDocument = 1024
 
+	MaxNamedVectors = 8 // that are not dropped
+
 	MaxDocumentPropertyValues = 1024 // properties and their elements, all of which are indexed
 	MaxDocumentPropertyBytes  = 1000 // one indexed string
 )
@@ -86,6 +88,8 @@ const (
 	MaxK     = 1000
 	// MaxEntities bounds the entities whose features one read returns.
 	MaxEntities         = 100
+	MaxFetchedDocuments = 1000
+	MaxOwnDocumentBytes = 16 << 20 // of one owner's documents and searched vectors, in one search
 	MaxFilters          = 32
 	MaxFilterValues     = 65536
 	MaxComparisons      = 64 // of one predicate

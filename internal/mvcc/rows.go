@@ -69,6 +69,19 @@ func (r *Rows) Append(row Row) {
 	copy(r.data[valueOffset:], row.Value)
 }
 
+// ReplaceValue gives the row at index a copy of value, which must not alias the rows.
+func (r *Rows) ReplaceValue(index int, value []byte) {
+	span := &r.spans[index]
+	growth := len(value) - (span.end - span.middle)
+	r.data = slices.Replace(r.data, span.middle, span.end, value...)
+	span.end += growth
+	for later := index + 1; later < len(r.spans); later++ {
+		r.spans[later].start += growth
+		r.spans[later].middle += growth
+		r.spans[later].end += growth
+	}
+}
+
 // reserveRow adds a row without its value's contents, and returns their offset in data.
 func (r *Rows) reserveRow(subkey []byte, valueLength int, generation uint64) (valueOffset int) {
 	start := len(r.data)

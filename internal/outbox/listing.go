@@ -188,6 +188,11 @@ func decodeItem(store genpinv1.Store, version storekit.Version) (*genpinv1.Item,
 		}
 		mark.Item.ValueHash = item.ValueHash
 		return mark.Item, nil
+	case store == genpinv1.Store_STORE_DOCUMENT:
+		row := storekit.DecodeDocumentRow(version.Key, version.Subkey)
+		item.Id = row.ID
+		item.OwnerId = row.OwnerID
+		item.VectorName = row.VectorName
 	case store == genpinv1.Store_STORE_FEATURE:
 		item.Group = string(version.Subkey)
 	case store == genpinv1.Store_STORE_GRAPH && isKey:

@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/row"
 )
 
@@ -81,6 +82,12 @@ func (c *Converter) Convert(index *Index, event *genpinv1.Event) (genpinv1.Store
 		err = c.encodeDocument(index, change.PutDocument)
 	case *genpinv1.Event_RetractDocument:
 		store, prefix, key, isDelete = genpinv1.Store_STORE_DOCUMENT, "retract_document.", change.RetractDocument.GetId(), true
+	case *genpinv1.Event_PutOwnDocument, *genpinv1.Event_RetractOwnDocument,
+		*genpinv1.Event_PutVector, *genpinv1.Event_DeleteVector:
+		if err := c.convertDocumentRow(index, event); err != nil {
+			return 0, nil, err
+		}
+		return genpinv1.Store_STORE_DOCUMENT, &c.mutation, nil
 	case *genpinv1.Event_MarkInvalid:
 		store = change.MarkInvalid.GetStore()
 		prefix = "mark_invalid."
@@ -94,6 +101,9 @@ func (c *Converter) Convert(index *Index, event *genpinv1.Event) (genpinv1.Store
 		return 0, nil, err.WithFieldPrefix(prefix)
 	}
 	c.mutation.Key, c.mutation.Value, c.mutation.Delete = append(c.mutation.Key[:0], key...), c.value, isDelete
+	if item := event.GetMarkInvalid().GetItem(); item != nil && store == genpinv1.Store_STORE_DOCUMENT {
+		c.setDocumentKey(storewire.DocumentRow{ID: item.Id, OwnerID: item.OwnerId, VectorName: item.VectorName})
+	}
 	return store, &c.mutation, nil
 }
 
@@ -148,7 +158,7 @@ func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *api
 
 func (c *Converter) encodeDocument(index *Index, put *genpinv1.PutDocument) *apierror.Error {
 	if len(put.GetVector()) > 0 {
-		if err := index.CheckVector("vector", put.Vector); err != nil {
+		if err := index.CheckVector("vector", "", put.Vector); err != nil {
 			return err
 		}
 	}

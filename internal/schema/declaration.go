@@ -56,6 +56,9 @@ func CheckFormat(addition *genpinv1.Schema, formatVersion uint32) error {
 	if len(addition.GetEdgeTypes()) > 0 || len(addition.GetLabels()) > 0 || len(addition.GetUniqueKeys()) > 0 {
 		return format.Require(formatVersion, format.V4, "declaring edge_types, labels or unique_keys")
 	}
+	if len(addition.GetVectors()) > 0 {
+		return format.Require(formatVersion, format.V4, "adding named vectors")
+	}
 	return nil
 }
 

@@ -19,7 +19,7 @@ import (
 
 // CheckDropFormat refuses a drop in a cluster of formatVersion.
 func CheckDropFormat(formatVersion uint32) error {
-	return format.Require(formatVersion, format.V4, "dropping a feature group or a column")
+	return format.Require(formatVersion, format.V4, "dropping a feature group, a column or a vector")
 }
 
 // Drop returns current without what request names, from generation on. The version increases only if something was
@@ -48,13 +48,16 @@ func Drop(current *genpinv1.Schema, request *genpinv1.DropFromSchemaRequest, gen
 		}
 		group.EndGeneration = cmp.Or(group.EndGeneration, generation)
 	}
+	if err := dropVectors(result, request, generation); err != nil {
+		return nil, err
+	}
 	if result.SizeVT() != current.SizeVT() {
 		result.Version++
 	}
 	return result, nil
 }
 
-// newDroppedError refuses a use of name, a group or column that was dropped at endGeneration.
+// newDroppedError refuses a use of name, a group, column or vector that was dropped at endGeneration.
 func newDroppedError(field, name string, endGeneration uint64) *apierror.Error {
 	return apierror.NewInvalidField(field, name, "it was dropped at generation %d, and its name cannot be used again", endGeneration)
 }

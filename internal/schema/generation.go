@@ -46,6 +46,9 @@ func Stamp(previous, changed *genpinv1.Schema, generation uint64) {
 	if changed.Documents != nil && previous.GetDocuments() == nil {
 		changed.Documents.FirstGeneration = generation
 	}
+	for _, vector := range changed.Vectors[len(previous.GetVectors()):] {
+		vector.FirstGeneration = generation
+	}
 	for _, edgeType := range changed.EdgeTypes[len(previous.GetEdgeTypes()):] {
 		edgeType.FirstGeneration = generation
 	}
@@ -82,6 +85,15 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 	}
 	if projected.Documents.GetFirstGeneration() > generation {
 		projected.Documents = nil
+	}
+	if projected.Documents.GetEndGeneration() > generation {
+		projected.Documents.EndGeneration = 0
+	}
+	projected.Vectors = removeLater(projected.Vectors, generation)
+	for _, vector := range projected.Vectors {
+		if vector.EndGeneration > generation {
+			vector.EndGeneration = 0
+		}
 	}
 	projected.EdgeTypes = removeLater(projected.EdgeTypes, generation)
 	projected.UniqueKeys = removeLater(projected.UniqueKeys, generation)

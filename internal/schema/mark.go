@@ -61,12 +61,19 @@ func (c *Converter) encodeMarkedSubkey(
 	case store == genpinv1.Store_STORE_GRAPH:
 		identity.NodeType = item.GetNodeType()
 		err = CheckName("item.node_type", identity.NodeType)
-	case store != genpinv1.Store_STORE_DOCUMENT:
+	case store == genpinv1.Store_STORE_DOCUMENT:
+		identity.OwnerId = item.GetOwnerId()
+		identity.VectorName = item.GetVectorName()
+		err = checkOptionalOwnerID("item.owner_id", identity.OwnerId)
+		if identity.VectorName != "" && err == nil {
+			_, err = index.GetVector("item.vector_name", identity.VectorName)
+		}
+	default:
 		err = apierror.NewInvalidField("store", store, "expected STORE_FEATURE, STORE_GRAPH or STORE_DOCUMENT")
 	}
 	hasOtherFields := identity.Group != item.GetGroup() || identity.NodeType != item.GetNodeType() ||
 		identity.EdgeType != item.GetEdgeType() || identity.TargetId != item.GetTargetId() ||
-		identity.KeyName != item.GetKeyName()
+		identity.KeyName != item.GetKeyName() || identity.OwnerId != item.GetOwnerId() || identity.VectorName != item.GetVectorName()
 	if err == nil && hasOtherFields {
 		err = apierror.NewInvalidField("item", item, "expected only the fields that identify %s", DescribeItem(identity))
 	}
@@ -104,7 +111,14 @@ func DescribeItem(item *genpinv1.Item) string {
 	case item.GetNodeType() != "":
 		return fmt.Sprintf("node %q", item.Id)
 	}
-	return fmt.Sprintf("document %q", item.GetId())
+	description := fmt.Sprintf("document %q", item.GetId())
+	if item.GetVectorName() != "" {
+		description = fmt.Sprintf("vector %q of %s", item.VectorName, description)
+	}
+	if item.GetOwnerId() != "" {
+		description += fmt.Sprintf(" of owner %q", item.OwnerId)
+	}
+	return description
 }
 
 // NewInvalidItemError returns the error of a read that needs a mark, which was written at writtenGeneration.

@@ -4,7 +4,6 @@ package schema
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -27,6 +26,8 @@ type Index struct {
 	edgeTypes  declaredNames
 	labels     declaredNames
 	uniqueKeys declaredNames
+	// vectors has the default vector under the empty name.
+	vectors map[string]*Vector
 }
 
 // Group is one feature group of an Index.
@@ -48,6 +49,7 @@ func NewIndex(schema *genpinv1.Schema) *Index {
 		edgeTypes:  newDeclaredNames(schema.EdgeTypes),
 		labels:     newDeclaredNames(schema.Labels),
 		uniqueKeys: newDeclaredNames(schema.UniqueKeys),
+		vectors:    indexVectors(schema),
 	}
 	for _, group := range schema.FeatureGroups {
 		indexed := &Group{FeatureGroupSchema: group, columnIndexes: make(map[string]int, len(group.Columns))}
@@ -81,29 +83,6 @@ func (x *Index) findGroup(field, name string) (*Group, *apierror.Error) {
 		return group, nil
 	}
 	return nil, apierror.NewInvalidField(field, name, "the schema has no such feature group")
-}
-
-// CheckVector checks a document's or a query's vector.
-func (x *Index) CheckVector(field string, vector []float32) *apierror.Error {
-	documents := x.Schema.Documents
-	if documents == nil {
-		return apierror.NewInvalidField(field, fmt.Sprint(len(vector), " components"), "the schema has no document settings")
-	}
-	if len(vector) != int(documents.Dimension) {
-		return apierror.NewInvalidField(field, fmt.Sprint(len(vector), " components"), "expected dimension %d", documents.Dimension)
-	}
-	isZero := true
-	for i, component := range vector {
-		if !(math.Abs(float64(component)) <= limits.MaxVectorComponent) {
-			return apierror.NewInvalidField(fmt.Sprintf("%s[%d]", field, i), component,
-				"expected a finite number of magnitude at most %g", limits.MaxVectorComponent)
-		}
-		isZero = isZero && component == 0
-	}
-	if isZero && documents.Metric == genpinv1.Metric_METRIC_COSINE {
-		return apierror.NewInvalidField(field, "all zeros", "the cosine metric needs a vector that is not zero")
-	}
-	return nil
 }
 
 // CheckID checks an entity, node or document id.
@@ -148,13 +127,8 @@ func Extend(current, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
 	if count := len(result.FeatureGroups); count > limits.MaxFeatureGroups {
 		return nil, apierror.NewLimitExceeded("feature_groups", count, limits.MaxFeatureGroups, "groups")
 	}
-	if documents := addition.GetDocuments(); documents != nil {
-		if err := checkDocumentSchema(result.Documents, documents); err != nil {
-			return nil, err
-		}
-		if result.Documents == nil {
-			result.Documents = &genpinv1.DocumentSchema{Dimension: documents.Dimension, Metric: documents.Metric}
-		}
+	if err := extendVectors(result, addition); err != nil {
+		return nil, err
 	}
 	if err := extendDeclarations(result, addition); err != nil {
 		return nil, err
@@ -219,20 +193,6 @@ func extendGroup(schema *genpinv1.Schema, addition *genpinv1.FeatureGroupSchema)
 	}
 	if len(group.Columns) > limits.MaxColumnsPerGroup {
 		return apierror.NewLimitExceeded("columns", len(group.Columns), limits.MaxColumnsPerGroup, "columns")
-	}
-	return nil
-}
-
-func checkDocumentSchema(current, addition *genpinv1.DocumentSchema) *apierror.Error {
-	switch {
-	case addition.Dimension < 1 || addition.Dimension > limits.MaxVectorDimension:
-		return apierror.NewInvalidField("documents.dimension", addition.Dimension, "expected 1 to %d", limits.MaxVectorDimension)
-	case addition.Metric != genpinv1.Metric_METRIC_COSINE && addition.Metric != genpinv1.Metric_METRIC_INNER_PRODUCT:
-		return apierror.NewInvalidField("documents.metric", addition.Metric, "expected METRIC_COSINE or METRIC_INNER_PRODUCT")
-	case current != nil && current.Dimension != addition.Dimension:
-		return apierror.NewInvalidField("documents.dimension", addition.Dimension, "the dimension is already %d", current.Dimension)
-	case current != nil && current.Metric != addition.Metric:
-		return apierror.NewInvalidField("documents.metric", addition.Metric, "the metric is already %s", current.Metric)
 	}
 	return nil
 }

@@ -110,6 +110,7 @@ func (adapterStorage) Search(ctx context.Context, searches []host.Search) {
 func mergeSearchResult(search *host.Search, backendIndex int, next storekit.SearchResult) {
 	merged := &search.Result
 	merged.InvalidDocumentCount += next.InvalidDocumentCount
+	merged.MissingVectorCount += next.MissingVectorCount
 	if releaseEarlier := merged.Release; releaseEarlier == nil {
 		merged.Release = next.Release
 	} else if next.Release != nil {

@@ -44,7 +44,8 @@ func (b *adapterBackend) Search(_ context.Context, queries []*genpinv1.SearchQue
 			found.Err = errors.New("the database is down")
 		}
 		results = append(results, storekit.SearchResult{
-			Hits: found.Hits, InvalidDocumentCount: found.InvalidDocumentCount, Err: found.Err, Release: found.Release,
+			Hits: found.Hits, InvalidDocumentCount: found.InvalidDocumentCount, MissingVectorCount: found.MissingVectorCount,
+			Err: found.Err, Release: found.Release,
 		})
 	}
 	return results
@@ -62,6 +63,7 @@ func TestAdapterServesSeveralShards(t *testing.T) {
 	f.EnableMarks()
 	f.EnableDocumentProperties()
 	f.EnableDocumentsWithoutVector()
+	f.EnableNamedVector()
 	outage, startOutage := context.WithCancel(context.Background())
 	defer startOutage()
 	run := func(ctx context.Context, n *node.Node) error {

@@ -144,7 +144,8 @@ func (s *builtinStorage) Search(_ context.Context, searches []host.Search) {
 			result.Err = fmt.Errorf("%w: %w", storekit.ErrInvalidQuery, result.Err)
 		}
 		search.Result = storekit.SearchResult{
-			Hits: result.Hits, InvalidDocumentCount: result.InvalidDocumentCount, Err: result.Err, Release: result.Release,
+			Hits: result.Hits, InvalidDocumentCount: result.InvalidDocumentCount, MissingVectorCount: result.MissingVectorCount,
+			Err: result.Err, Release: result.Release,
 		}
 		if result.FailedStore != nil {
 			search.FailedIndex = slices.Index(queries[queryIndex].Stores, result.FailedStore)

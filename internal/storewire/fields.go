@@ -63,6 +63,7 @@ const (
 	SearchValuesAfterGeneration = 7
 	SearchPrefersLabels         = 8
 	SearchPredicate             = 9
+	SearchVectorName            = 10
 
 	LabelSetLabels       = 1
 	LabelSetName         = 2
@@ -75,6 +76,8 @@ const (
 	SearchResultError                = 2
 	SearchResultInvalidDocumentCount = 3
 	SearchResultHasAppliedPredicate  = 4
+	SearchResultMissingVectorCount   = 5
+	SearchResultHasAppliedVectorName = 6
 
 	HitID         = 1
 	HitScore      = 2

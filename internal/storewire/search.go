@@ -24,6 +24,16 @@ func HasAppliedPredicate(encoded []byte) bool {
 	return findInteger(encoded, SearchResultHasAppliedPredicate) != 0
 }
 
+// GetMissingVectorCount returns the missing_vector_count of an encoded SearchResult.
+func GetMissingVectorCount(encoded []byte) uint64 {
+	return findInteger(encoded, SearchResultMissingVectorCount)
+}
+
+// HasAppliedVectorName returns the has_applied_vector_name of an encoded SearchResult.
+func HasAppliedVectorName(encoded []byte) bool {
+	return findInteger(encoded, SearchResultHasAppliedVectorName) != 0
+}
+
 // HitReader iterates over the hits of one SearchResult.
 type HitReader struct {
 	// Rest is the input after the current hit.

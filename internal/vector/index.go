@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
@@ -40,6 +41,17 @@ type Options struct {
 	Metric    Metric
 	// Kernels defaults to the fastest set that the CPU supports. It never changes a result.
 	Kernels *kernel.Set
+}
+
+// NewOptions returns the Options of a vector of the schema.
+func NewOptions(described *genpinv1.VectorSchema) (Options, error) {
+	switch described.Metric {
+	case genpinv1.Metric_METRIC_COSINE:
+		return Options{Dimension: int(described.Dimension), Metric: Cosine}, nil
+	case genpinv1.Metric_METRIC_INNER_PRODUCT:
+		return Options{Dimension: int(described.Dimension), Metric: InnerProduct}, nil
+	}
+	return Options{}, fmt.Errorf("%w: metric %v is not supported", ErrInvalidArgument, described.Metric)
 }
 
 // Index is the Searcher whose results are the exact top k.

@@ -39,25 +39,30 @@ type RecordStore struct {
 	expiredRecords []RecordID
 }
 
-// NewRecordStore returns an empty store, which the caller must close.
-func NewRecordStore(options Options) (*RecordStore, error) {
+func newSpace(options Options) (space, error) {
 	if options.Dimension < 1 || options.Dimension > MaxDimension {
-		return nil, fmt.Errorf("%w: dimension %d is outside 1..%d", ErrInvalidArgument, options.Dimension, MaxDimension)
+		return space{}, fmt.Errorf("%w: dimension %d is outside 1..%d", ErrInvalidArgument, options.Dimension, MaxDimension)
 	}
 	if options.Metric != Cosine && options.Metric != InnerProduct {
-		return nil, fmt.Errorf("%w: metric %d is unknown", ErrInvalidArgument, options.Metric)
+		return space{}, fmt.Errorf("%w: metric %d is unknown", ErrInvalidArgument, options.Metric)
 	}
 	if options.Kernels == nil {
 		options.Kernels = kernel.Supported()[0]
 	}
-	r := &RecordStore{
-		space: space{
-			dimension: options.Dimension, metric: options.Metric, kernels: options.Kernels,
-			width: kernel.RoundUp(options.Dimension, kernel.ExactWidth), stride: kernel.Stride(options.Dimension),
-			signBytes: kernel.SignBytes(options.Dimension),
-		},
-		readers: new(sync.WaitGroup),
+	return space{
+		dimension: options.Dimension, metric: options.Metric, kernels: options.Kernels,
+		width: kernel.RoundUp(options.Dimension, kernel.ExactWidth), stride: kernel.Stride(options.Dimension),
+		signBytes: kernel.SignBytes(options.Dimension),
+	}, nil
+}
+
+// NewRecordStore returns an empty store, which the caller must close.
+func NewRecordStore(options Options) (*RecordStore, error) {
+	space, err := newSpace(options)
+	if err != nil {
+		return nil, err
 	}
+	r := &RecordStore{space: space, readers: new(sync.WaitGroup)}
 	r.recordTable = newRecordTable(r.space.width)
 	r.widened = r.space.newOperand()
 	return r, nil

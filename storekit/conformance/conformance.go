@@ -60,6 +60,8 @@ func Run(t *testing.T, store genpinv1.Store, start StartFunc, missingCapabilitie
 		"HoldsInvalidItems":           testHoldsInvalidItems,
 		"HoldsDocumentsWithoutVector": testHoldsDocumentsWithoutVector,
 		"AppliesPredicates":           testAppliesPredicates,
+		"SearchesNamedVectors":        testSearchesNamedVectors,
+		"HoldsOwnDocuments":           testHoldsOwnDocuments,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -2,7 +2,6 @@ package conformance
 
 import (
 	"fmt"
-	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/store/storetest"
@@ -11,7 +10,7 @@ import (
 
 // testHoldsInvalidItems follows marks through every way in which a replica gets its data.
 func testHoldsInvalidItems(s *suite) {
-	if slices.Contains(s.missingCapabilities, storekit.InvalidItems) {
+	if !s.hasCapability(storekit.InvalidItems) {
 		s.t.Skip("the replica lacks the capability", storekit.InvalidItems)
 	}
 	s.EnableMarks()
@@ -22,7 +21,12 @@ func testHoldsInvalidItems(s *suite) {
 		Backfill: []*genpinv1.Mutation{s.NewMark("row", "corrected"), s.NewPut("row", "marked", "stale")},
 	})
 	s.AppendRandom(20)
-	head := s.SetBackfillOpen(false)
+	s.requireHistory(floor, stop, s.SetBackfillOpen(false))
+}
+
+// requireHistory reads the generations from floor to head before and after a restart, and on a second replica. stop
+// ends the first replica.
+func (s *suite) requireHistory(floor uint64, stop func() *genpinv1.ReplicaReport, head uint64) {
 	s.requireMarks(s.name, floor, head)
 
 	s.SetFloor(floor)
@@ -31,7 +35,7 @@ func testHoldsInvalidItems(s *suite) {
 	s.startReplica(s.name)
 	s.requireMarks(s.name, floor, head)
 
-	// The second replica can get the marks and their history only from the first.
+	// The second replica can get the rows and their history only from the first.
 	s.TrimLog(head)
 	s.startReplica(s.Replicas[1])
 	s.requireMarks(s.Replicas[1], floor, head)
@@ -47,15 +51,14 @@ func (s *suite) requireMarks(name string, floor, head uint64) {
 	expectedCount := s.CountMarks(head)
 	s.WaitForReport(name, fmt.Sprint(expectedCount, " invalid items"), func(report *genpinv1.ReplicaReport) bool {
 		isServing := report.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING && report.DurableGeneration == head
-		return isServing && report.InvalidItemCount != nil && *report.InvalidItemCount == expectedCount
+		isCounted := report.InvalidItemCount != nil || !s.hasCapability(storekit.InvalidItems)
+		return isServing && isCounted && report.GetInvalidItemCount() == expectedCount
 	})
 	s.NewReader(name).RequireCorrect(floor, head)
 }
 
 func testHoldsDocumentsWithoutVector(s *suite) {
-	if s.Store != genpinv1.Store_STORE_DOCUMENT || slices.Contains(s.missingCapabilities, storekit.DocumentsWithoutVector) {
-		s.t.Skip("the replica lacks the capability", storekit.DocumentsWithoutVector)
-	}
+	s.skipUnlessDocumentCapability(storekit.DocumentsWithoutVector)
 	s.EnableDocumentsWithoutVector()
 	head, stop := s.startWithData(40)
 	s.reader.RequireCorrect(1, head)

@@ -260,13 +260,7 @@ func (f *fixture) readBounded(maxStaleness time.Duration) (*genpinv1.GetContextR
 	}
 	hasOnlyDocuments := writeSet.GetDocuments() && !writeSet.Nodes && len(writeSet.FeatureGroups)+len(writeSet.EdgeTypes) == 0
 	if hasOnlyDocuments {
-		schema, err := f.client.GetSchema(ctx)
-		if err != nil {
-			return nil, err
-		}
-		// Without a dimension, the search is refused, and a caller that waits for freshness repeats it.
-		vector := slices.Repeat([]float32{1}, int(schema.Documents.GetDimension()))
-		request.Documents = &genpinv1.DocumentQuery{Vector: vector, K: 1}
+		request.Documents = &genpinv1.DocumentQuery{Ids: []string{"unused"}}
 	}
 	return f.client.GetContext(ctx, request)
 }

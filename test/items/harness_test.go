@@ -1,4 +1,4 @@
-// Package items_test checks invalid items, documents without a vector and predicates on clusters of processes.
+// Package items_test checks invalid items, predicates, named vectors and own documents on clusters of processes.
 package items_test
 
 import (
@@ -39,7 +39,15 @@ type testCluster struct {
 	sessionToken string
 }
 
+// startCluster returns a cluster with testSchema.
 func startCluster(t *testing.T, shape cluster.Shape, configure func(*cluster.Config)) *testCluster {
+	c := startClusterWithoutSchema(t, shape, configure)
+	_, err := c.client.ExtendSchema(c.ctx, parseJSON(t, testSchema, &genpinv1.Schema{}))
+	require.NoError(t, err)
+	return c
+}
+
+func startClusterWithoutSchema(t *testing.T, shape cluster.Shape, configure func(*cluster.Config)) *testCluster {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	config := nodetest.NewConfig(t, shape)
@@ -51,8 +59,6 @@ func startCluster(t *testing.T, shape cluster.Shape, configure func(*cluster.Con
 	c.client, err = client.New(client.Options{Gateways: cluster.ListAddresses(config.Gateways)})
 	require.NoError(t, err)
 	t.Cleanup(func() { assert.NoError(t, c.client.Close()) })
-	_, err = c.client.ExtendSchema(ctx, parseJSON(t, testSchema, &genpinv1.Schema{}))
-	require.NoError(t, err)
 	return c
 }
 

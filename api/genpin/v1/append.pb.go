@@ -440,6 +440,10 @@ type Event struct {
 	//	*Event_MarkInvalid
 	//	*Event_PutKey
 	//	*Event_DeleteKey
+	//	*Event_PutOwnDocument
+	//	*Event_RetractOwnDocument
+	//	*Event_PutVector
+	//	*Event_DeleteVector
 	Change        isEvent_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -581,6 +585,42 @@ func (x *Event) GetDeleteKey() *DeleteKey {
 	return nil
 }
 
+func (x *Event) GetPutOwnDocument() *PutOwnDocument {
+	if x != nil {
+		if x, ok := x.Change.(*Event_PutOwnDocument); ok {
+			return x.PutOwnDocument
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetRetractOwnDocument() *RetractOwnDocument {
+	if x != nil {
+		if x, ok := x.Change.(*Event_RetractOwnDocument); ok {
+			return x.RetractOwnDocument
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetPutVector() *PutVector {
+	if x != nil {
+		if x, ok := x.Change.(*Event_PutVector); ok {
+			return x.PutVector
+		}
+	}
+	return nil
+}
+
+func (x *Event) GetDeleteVector() *DeleteVector {
+	if x != nil {
+		if x, ok := x.Change.(*Event_DeleteVector); ok {
+			return x.DeleteVector
+		}
+	}
+	return nil
+}
+
 type isEvent_Change interface {
 	isEvent_Change()
 }
@@ -629,6 +669,22 @@ type Event_DeleteKey struct {
 	DeleteKey *DeleteKey `protobuf:"bytes,11,opt,name=delete_key,json=deleteKey,proto3,oneof"`
 }
 
+type Event_PutOwnDocument struct {
+	PutOwnDocument *PutOwnDocument `protobuf:"bytes,12,opt,name=put_own_document,json=putOwnDocument,proto3,oneof"`
+}
+
+type Event_RetractOwnDocument struct {
+	RetractOwnDocument *RetractOwnDocument `protobuf:"bytes,13,opt,name=retract_own_document,json=retractOwnDocument,proto3,oneof"`
+}
+
+type Event_PutVector struct {
+	PutVector *PutVector `protobuf:"bytes,14,opt,name=put_vector,json=putVector,proto3,oneof"`
+}
+
+type Event_DeleteVector struct {
+	DeleteVector *DeleteVector `protobuf:"bytes,15,opt,name=delete_vector,json=deleteVector,proto3,oneof"`
+}
+
 func (*Event_PutFeatures) isEvent_Change() {}
 
 func (*Event_DeleteFeatures) isEvent_Change() {}
@@ -650,6 +706,14 @@ func (*Event_MarkInvalid) isEvent_Change() {}
 func (*Event_PutKey) isEvent_Change() {}
 
 func (*Event_DeleteKey) isEvent_Change() {}
+
+func (*Event_PutOwnDocument) isEvent_Change() {}
+
+func (*Event_RetractOwnDocument) isEvent_Change() {}
+
+func (*Event_PutVector) isEvent_Change() {}
+
+func (*Event_DeleteVector) isEvent_Change() {}
 
 // PutFeatures replaces one group of one entity.
 type PutFeatures struct {
@@ -1129,7 +1193,7 @@ type PutDocument struct {
 	Text  string                 `protobuf:"bytes,2,opt,name=text,proto3" json:"text,omitempty"`
 	// Each has the form "name=value". A name may repeat.
 	Labels []string `protobuf:"bytes,3,rep,name=labels,proto3" json:"labels,omitempty"`
-	// Empty for a document without a vector, which no search returns.
+	// The default vector, or empty.
 	Vector []float32 `protobuf:"fixed32,4,rep,packed,name=vector,proto3" json:"vector,omitempty"`
 	// For DocumentQuery.predicate.
 	Properties    *structpb.Struct `protobuf:"bytes,5,opt,name=properties,proto3" json:"properties,omitempty"`
@@ -1202,6 +1266,7 @@ func (x *PutDocument) GetProperties() *structpb.Struct {
 	return nil
 }
 
+// RetractDocument hides the document's named vectors; it does not remove them.
 type RetractDocument struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1246,12 +1311,297 @@ func (x *RetractDocument) GetId() string {
 	return ""
 }
 
+// PutOwnDocument replaces a document that only the reads which name owner_id can return. It is distinct from a shared
+// document, and from another owner's, with the same id.
+type PutOwnDocument struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OwnerId       string                 `protobuf:"bytes,1,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	Document      *PutDocument           `protobuf:"bytes,2,opt,name=document,proto3" json:"document,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutOwnDocument) Reset() {
+	*x = PutOwnDocument{}
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutOwnDocument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutOwnDocument) ProtoMessage() {}
+
+func (x *PutOwnDocument) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutOwnDocument.ProtoReflect.Descriptor instead.
+func (*PutOwnDocument) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PutOwnDocument) GetOwnerId() string {
+	if x != nil {
+		return x.OwnerId
+	}
+	return ""
+}
+
+func (x *PutOwnDocument) GetDocument() *PutDocument {
+	if x != nil {
+		return x.Document
+	}
+	return nil
+}
+
+type RetractOwnDocument struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OwnerId       string                 `protobuf:"bytes,1,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetractOwnDocument) Reset() {
+	*x = RetractOwnDocument{}
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetractOwnDocument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetractOwnDocument) ProtoMessage() {}
+
+func (x *RetractOwnDocument) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetractOwnDocument.ProtoReflect.Descriptor instead.
+func (*RetractOwnDocument) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RetractOwnDocument) GetOwnerId() string {
+	if x != nil {
+		return x.OwnerId
+	}
+	return ""
+}
+
+func (x *RetractOwnDocument) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+// PutVector replaces one named vector of a document, which need not exist yet. A search uses the vector only at the
+// generations at which the document has the text that the vector was computed from.
+type PutVector struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty for a shared document.
+	OwnerId string    `protobuf:"bytes,2,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	Name    string    `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Vector  []float32 `protobuf:"fixed32,4,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	// Types that are valid to be assigned to ComputedFrom:
+	//
+	//	*PutVector_Text
+	//	*PutVector_TextSha256
+	ComputedFrom  isPutVector_ComputedFrom `protobuf_oneof:"computed_from"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutVector) Reset() {
+	*x = PutVector{}
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutVector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutVector) ProtoMessage() {}
+
+func (x *PutVector) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutVector.ProtoReflect.Descriptor instead.
+func (*PutVector) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PutVector) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *PutVector) GetOwnerId() string {
+	if x != nil {
+		return x.OwnerId
+	}
+	return ""
+}
+
+func (x *PutVector) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutVector) GetVector() []float32 {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
+func (x *PutVector) GetComputedFrom() isPutVector_ComputedFrom {
+	if x != nil {
+		return x.ComputedFrom
+	}
+	return nil
+}
+
+func (x *PutVector) GetText() string {
+	if x != nil {
+		if x, ok := x.ComputedFrom.(*PutVector_Text); ok {
+			return x.Text
+		}
+	}
+	return ""
+}
+
+func (x *PutVector) GetTextSha256() string {
+	if x != nil {
+		if x, ok := x.ComputedFrom.(*PutVector_TextSha256); ok {
+			return x.TextSha256
+		}
+	}
+	return ""
+}
+
+type isPutVector_ComputedFrom interface {
+	isPutVector_ComputedFrom()
+}
+
+type PutVector_Text struct {
+	Text string `protobuf:"bytes,5,opt,name=text,proto3,oneof"`
+}
+
+type PutVector_TextSha256 struct {
+	// The SHA-256 digest of the text's UTF-8, as 64 hexadecimal digits.
+	TextSha256 string `protobuf:"bytes,6,opt,name=text_sha256,json=textSha256,proto3,oneof"`
+}
+
+func (*PutVector_Text) isPutVector_ComputedFrom() {}
+
+func (*PutVector_TextSha256) isPutVector_ComputedFrom() {}
+
+type DeleteVector struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	OwnerId       string                 `protobuf:"bytes,2,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteVector) Reset() {
+	*x = DeleteVector{}
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteVector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteVector) ProtoMessage() {}
+
+func (x *DeleteVector) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteVector.ProtoReflect.Descriptor instead.
+func (*DeleteVector) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *DeleteVector) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *DeleteVector) GetOwnerId() string {
+	if x != nil {
+		return x.OwnerId
+	}
+	return ""
+}
+
+func (x *DeleteVector) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // MarkInvalid replaces an item with a mark, which says that the item's source has a value that cannot be saved.
 // A read that needs the item fails with INVALID_ITEM, and a search skips it. A put or delete of the item removes the mark.
 type MarkInvalid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	// id, with group for a feature row, node_type for a node, edge_type and target_id for an edge, or key_name for a unique key.
+	// In the document store it can have owner_id and vector_name.
 	Item *Item `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
 	// Where the value is in the source, and what is wrong with it. Readers see all three. Only cause is required.
 	Row           string `protobuf:"bytes,3,opt,name=row,proto3" json:"row,omitempty"`
@@ -1263,7 +1613,7 @@ type MarkInvalid struct {
 
 func (x *MarkInvalid) Reset() {
 	*x = MarkInvalid{}
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1625,7 @@ func (x *MarkInvalid) String() string {
 func (*MarkInvalid) ProtoMessage() {}
 
 func (x *MarkInvalid) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1638,7 @@ func (x *MarkInvalid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkInvalid.ProtoReflect.Descriptor instead.
 func (*MarkInvalid) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *MarkInvalid) GetStore() Store {
@@ -1358,7 +1708,7 @@ type OpenStreamRequest struct {
 
 func (x *OpenStreamRequest) Reset() {
 	*x = OpenStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1370,7 +1720,7 @@ func (x *OpenStreamRequest) String() string {
 func (*OpenStreamRequest) ProtoMessage() {}
 
 func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1383,7 +1733,7 @@ func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStreamRequest.ProtoReflect.Descriptor instead.
 func (*OpenStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OpenStreamRequest) GetStream() string {
@@ -1461,7 +1811,7 @@ type DeleteStreamRequest struct {
 
 func (x *DeleteStreamRequest) Reset() {
 	*x = DeleteStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1823,7 @@ func (x *DeleteStreamRequest) String() string {
 func (*DeleteStreamRequest) ProtoMessage() {}
 
 func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1836,7 @@ func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStreamRequest.ProtoReflect.Descriptor instead.
 func (*DeleteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeleteStreamRequest) GetStream() string {
@@ -1511,7 +1861,7 @@ type DeleteStreamResponse struct {
 
 func (x *DeleteStreamResponse) Reset() {
 	*x = DeleteStreamResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1873,7 @@ func (x *DeleteStreamResponse) String() string {
 func (*DeleteStreamResponse) ProtoMessage() {}
 
 func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1886,7 @@ func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStreamResponse.ProtoReflect.Descriptor instead.
 func (*DeleteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
 }
 
 type CreateSourceMarkerRequest struct {
@@ -1547,7 +1897,7 @@ type CreateSourceMarkerRequest struct {
 
 func (x *CreateSourceMarkerRequest) Reset() {
 	*x = CreateSourceMarkerRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1909,7 @@ func (x *CreateSourceMarkerRequest) String() string {
 func (*CreateSourceMarkerRequest) ProtoMessage() {}
 
 func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1922,7 @@ func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSourceMarkerRequest.ProtoReflect.Descriptor instead.
 func (*CreateSourceMarkerRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
 }
 
 type CreateSourceMarkerResponse struct {
@@ -1587,7 +1937,7 @@ type CreateSourceMarkerResponse struct {
 
 func (x *CreateSourceMarkerResponse) Reset() {
 	*x = CreateSourceMarkerResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1599,7 +1949,7 @@ func (x *CreateSourceMarkerResponse) String() string {
 func (*CreateSourceMarkerResponse) ProtoMessage() {}
 
 func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1612,7 +1962,7 @@ func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSourceMarkerResponse.ProtoReflect.Descriptor instead.
 func (*CreateSourceMarkerResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateSourceMarkerResponse) GetMarker() uint64 {
@@ -1643,7 +1993,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[21]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +2005,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[21]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +2018,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListItemsRequest) GetStore() Store {
@@ -1713,7 +2063,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[22]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +2075,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[22]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +2088,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListItemsResponse) GetItems() []*Item {
@@ -1762,7 +2112,7 @@ func (x *ListItemsResponse) GetMarks() []*MarkInvalid {
 	return nil
 }
 
-// Item identifies a feature row, node, edge or document.
+// Item identifies a feature row, node, edge, document or named vector.
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For an edge, the id of its source.
@@ -1774,14 +2124,17 @@ type Item struct {
 	// Differs between different values of the item, so that a copy can leave out what the store has.
 	ValueHash uint64 `protobuf:"fixed64,6,opt,name=value_hash,json=valueHash,proto3" json:"value_hash,omitempty"`
 	// For a unique key of the graph store. id is its value, and target_id its entity.
-	KeyName       string `protobuf:"bytes,11,opt,name=key_name,json=keyName,proto3" json:"key_name,omitempty"`
+	KeyName string `protobuf:"bytes,11,opt,name=key_name,json=keyName,proto3" json:"key_name,omitempty"`
+	// Set for an own document and its named vectors.
+	OwnerId       string `protobuf:"bytes,9,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	VectorName    string `protobuf:"bytes,10,opt,name=vector_name,json=vectorName,proto3" json:"vector_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_genpin_v1_append_proto_msgTypes[23]
+	mi := &file_genpin_v1_append_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +2146,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[23]
+	mi := &file_genpin_v1_append_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +2159,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Item) GetId() string {
@@ -1858,6 +2211,20 @@ func (x *Item) GetKeyName() string {
 	return ""
 }
 
+func (x *Item) GetOwnerId() string {
+	if x != nil {
+		return x.OwnerId
+	}
+	return ""
+}
+
+func (x *Item) GetVectorName() string {
+	if x != nil {
+		return x.VectorName
+	}
+	return ""
+}
+
 type GetStreamRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stream        string                 `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
@@ -1867,7 +2234,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[24]
+	mi := &file_genpin_v1_append_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2246,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[24]
+	mi := &file_genpin_v1_append_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2259,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetStreamRequest) GetStream() string {
@@ -1932,7 +2299,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[25]
+	mi := &file_genpin_v1_append_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2311,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[25]
+	mi := &file_genpin_v1_append_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2324,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamState) GetStream() string {
@@ -2085,7 +2452,7 @@ type BeginBackfillRequest struct {
 
 func (x *BeginBackfillRequest) Reset() {
 	*x = BeginBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[26]
+	mi := &file_genpin_v1_append_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2097,7 +2464,7 @@ func (x *BeginBackfillRequest) String() string {
 func (*BeginBackfillRequest) ProtoMessage() {}
 
 func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[26]
+	mi := &file_genpin_v1_append_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2110,7 +2477,7 @@ func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackfillRequest.ProtoReflect.Descriptor instead.
 func (*BeginBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BeginBackfillRequest) GetStore() Store {
@@ -2156,7 +2523,7 @@ type BackfillChunk struct {
 
 func (x *BackfillChunk) Reset() {
 	*x = BackfillChunk{}
-	mi := &file_genpin_v1_append_proto_msgTypes[27]
+	mi := &file_genpin_v1_append_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2535,7 @@ func (x *BackfillChunk) String() string {
 func (*BackfillChunk) ProtoMessage() {}
 
 func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[27]
+	mi := &file_genpin_v1_append_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2548,7 @@ func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillChunk.ProtoReflect.Descriptor instead.
 func (*BackfillChunk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{27}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BackfillChunk) GetStore() Store {
@@ -2254,7 +2621,7 @@ type EndBackfillRequest struct {
 
 func (x *EndBackfillRequest) Reset() {
 	*x = EndBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[28]
+	mi := &file_genpin_v1_append_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2633,7 @@ func (x *EndBackfillRequest) String() string {
 func (*EndBackfillRequest) ProtoMessage() {}
 
 func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[28]
+	mi := &file_genpin_v1_append_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2646,7 @@ func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndBackfillRequest.ProtoReflect.Descriptor instead.
 func (*EndBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{28}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EndBackfillRequest) GetStore() Store {
@@ -2333,7 +2700,7 @@ type BackfillState struct {
 
 func (x *BackfillState) Reset() {
 	*x = BackfillState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[29]
+	mi := &file_genpin_v1_append_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2345,7 +2712,7 @@ func (x *BackfillState) String() string {
 func (*BackfillState) ProtoMessage() {}
 
 func (x *BackfillState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[29]
+	mi := &file_genpin_v1_append_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2358,7 +2725,7 @@ func (x *BackfillState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillState.ProtoReflect.Descriptor instead.
 func (*BackfillState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{29}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackfillState) GetStore() Store {
@@ -2472,7 +2839,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0eis_upper_bound\x18\x06 \x01(\bR\fisUpperBound\x12%\n" +
 	"\x0eleader_address\x18\a \x01(\tR\rleaderAddress\"7\n" +
 	"\vTransaction\x12(\n" +
-	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\x92\x05\n" +
+	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\xa3\a\n" +
 	"\x05Event\x12;\n" +
 	"\fput_features\x18\x01 \x01(\v2\x16.genpin.v1.PutFeaturesH\x00R\vputFeatures\x12D\n" +
 	"\x0fdelete_features\x18\x02 \x01(\v2\x19.genpin.v1.DeleteFeaturesH\x00R\x0edeleteFeatures\x12/\n" +
@@ -2488,7 +2855,12 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\aput_key\x18\n" +
 	" \x01(\v2\x11.genpin.v1.PutKeyH\x00R\x06putKey\x125\n" +
 	"\n" +
-	"delete_key\x18\v \x01(\v2\x14.genpin.v1.DeleteKeyH\x00R\tdeleteKeyB\b\n" +
+	"delete_key\x18\v \x01(\v2\x14.genpin.v1.DeleteKeyH\x00R\tdeleteKey\x12E\n" +
+	"\x10put_own_document\x18\f \x01(\v2\x19.genpin.v1.PutOwnDocumentH\x00R\x0eputOwnDocument\x12Q\n" +
+	"\x14retract_own_document\x18\r \x01(\v2\x1d.genpin.v1.RetractOwnDocumentH\x00R\x12retractOwnDocument\x125\n" +
+	"\n" +
+	"put_vector\x18\x0e \x01(\v2\x14.genpin.v1.PutVectorH\x00R\tputVector\x12>\n" +
+	"\rdelete_vector\x18\x0f \x01(\v2\x17.genpin.v1.DeleteVectorH\x00R\fdeleteVectorB\b\n" +
 	"\x06change\"\x90\x01\n" +
 	"\vPutFeatures\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x14\n" +
@@ -2536,7 +2908,26 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"properties\x18\x05 \x01(\v2\x17.google.protobuf.StructR\n" +
 	"properties\"!\n" +
 	"\x0fRetractDocument\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\x9a\x01\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"_\n" +
+	"\x0ePutOwnDocument\x12\x19\n" +
+	"\bowner_id\x18\x01 \x01(\tR\aownerId\x122\n" +
+	"\bdocument\x18\x02 \x01(\v2\x16.genpin.v1.PutDocumentR\bdocument\"?\n" +
+	"\x12RetractOwnDocument\x12\x19\n" +
+	"\bowner_id\x18\x01 \x01(\tR\aownerId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xac\x01\n" +
+	"\tPutVector\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
+	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x16\n" +
+	"\x06vector\x18\x04 \x03(\x02R\x06vector\x12\x14\n" +
+	"\x04text\x18\x05 \x01(\tH\x00R\x04text\x12!\n" +
+	"\vtext_sha256\x18\x06 \x01(\tH\x00R\n" +
+	"textSha256B\x0f\n" +
+	"\rcomputed_from\"M\n" +
+	"\fDeleteVector\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
+	"\bowner_id\x18\x02 \x01(\tR\aownerId\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x9a\x01\n" +
 	"\vMarkInvalid\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\x04item\x18\x02 \x01(\v2\x0f.genpin.v1.ItemR\x04item\x12\x10\n" +
@@ -2572,7 +2963,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x03(\v2\x0f.genpin.v1.ItemR\x05items\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12,\n" +
-	"\x05marks\x18\x03 \x03(\v2\x16.genpin.v1.MarkInvalidR\x05marks\"\xbd\x01\n" +
+	"\x05marks\x18\x03 \x03(\v2\x16.genpin.v1.MarkInvalidR\x05marks\"\xf9\x01\n" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1b\n" +
@@ -2581,7 +2972,11 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\ttarget_id\x18\x05 \x01(\tR\btargetId\x12\x1d\n" +
 	"\n" +
 	"value_hash\x18\x06 \x01(\x06R\tvalueHash\x12\x19\n" +
-	"\bkey_name\x18\v \x01(\tR\akeyName\"*\n" +
+	"\bkey_name\x18\v \x01(\tR\akeyName\x12\x19\n" +
+	"\bowner_id\x18\t \x01(\tR\aownerId\x12\x1f\n" +
+	"\vvector_name\x18\n" +
+	" \x01(\tR\n" +
+	"vectorName\"*\n" +
 	"\x10GetStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\"\x91\x05\n" +
 	"\vStreamState\x12\x16\n" +
@@ -2670,7 +3065,7 @@ func file_genpin_v1_append_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_append_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_genpin_v1_append_proto_goTypes = []any{
 	(BackfillPhase)(0),                 // 0: genpin.v1.BackfillPhase
 	(*AppendRequest)(nil),              // 1: genpin.v1.AppendRequest
@@ -2688,27 +3083,31 @@ var file_genpin_v1_append_proto_goTypes = []any{
 	(*DeleteKey)(nil),                  // 13: genpin.v1.DeleteKey
 	(*PutDocument)(nil),                // 14: genpin.v1.PutDocument
 	(*RetractDocument)(nil),            // 15: genpin.v1.RetractDocument
-	(*MarkInvalid)(nil),                // 16: genpin.v1.MarkInvalid
-	(*OpenStreamRequest)(nil),          // 17: genpin.v1.OpenStreamRequest
-	(*DeleteStreamRequest)(nil),        // 18: genpin.v1.DeleteStreamRequest
-	(*DeleteStreamResponse)(nil),       // 19: genpin.v1.DeleteStreamResponse
-	(*CreateSourceMarkerRequest)(nil),  // 20: genpin.v1.CreateSourceMarkerRequest
-	(*CreateSourceMarkerResponse)(nil), // 21: genpin.v1.CreateSourceMarkerResponse
-	(*ListItemsRequest)(nil),           // 22: genpin.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 23: genpin.v1.ListItemsResponse
-	(*Item)(nil),                       // 24: genpin.v1.Item
-	(*GetStreamRequest)(nil),           // 25: genpin.v1.GetStreamRequest
-	(*StreamState)(nil),                // 26: genpin.v1.StreamState
-	(*BeginBackfillRequest)(nil),       // 27: genpin.v1.BeginBackfillRequest
-	(*BackfillChunk)(nil),              // 28: genpin.v1.BackfillChunk
-	(*EndBackfillRequest)(nil),         // 29: genpin.v1.EndBackfillRequest
-	(*BackfillState)(nil),              // 30: genpin.v1.BackfillState
-	(*structpb.Struct)(nil),            // 31: google.protobuf.Struct
-	(Store)(0),                         // 32: genpin.v1.Store
-	(*durationpb.Duration)(nil),        // 33: google.protobuf.Duration
-	(*WriteSet)(nil),                   // 34: genpin.v1.WriteSet
-	(*GetSchemaRequest)(nil),           // 35: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                     // 36: genpin.v1.Schema
+	(*PutOwnDocument)(nil),             // 16: genpin.v1.PutOwnDocument
+	(*RetractOwnDocument)(nil),         // 17: genpin.v1.RetractOwnDocument
+	(*PutVector)(nil),                  // 18: genpin.v1.PutVector
+	(*DeleteVector)(nil),               // 19: genpin.v1.DeleteVector
+	(*MarkInvalid)(nil),                // 20: genpin.v1.MarkInvalid
+	(*OpenStreamRequest)(nil),          // 21: genpin.v1.OpenStreamRequest
+	(*DeleteStreamRequest)(nil),        // 22: genpin.v1.DeleteStreamRequest
+	(*DeleteStreamResponse)(nil),       // 23: genpin.v1.DeleteStreamResponse
+	(*CreateSourceMarkerRequest)(nil),  // 24: genpin.v1.CreateSourceMarkerRequest
+	(*CreateSourceMarkerResponse)(nil), // 25: genpin.v1.CreateSourceMarkerResponse
+	(*ListItemsRequest)(nil),           // 26: genpin.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 27: genpin.v1.ListItemsResponse
+	(*Item)(nil),                       // 28: genpin.v1.Item
+	(*GetStreamRequest)(nil),           // 29: genpin.v1.GetStreamRequest
+	(*StreamState)(nil),                // 30: genpin.v1.StreamState
+	(*BeginBackfillRequest)(nil),       // 31: genpin.v1.BeginBackfillRequest
+	(*BackfillChunk)(nil),              // 32: genpin.v1.BackfillChunk
+	(*EndBackfillRequest)(nil),         // 33: genpin.v1.EndBackfillRequest
+	(*BackfillState)(nil),              // 34: genpin.v1.BackfillState
+	(*structpb.Struct)(nil),            // 35: google.protobuf.Struct
+	(Store)(0),                         // 36: genpin.v1.Store
+	(*durationpb.Duration)(nil),        // 37: google.protobuf.Duration
+	(*WriteSet)(nil),                   // 38: genpin.v1.WriteSet
+	(*GetSchemaRequest)(nil),           // 39: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                     // 40: genpin.v1.Schema
 }
 var file_genpin_v1_append_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.AppendRequest.transactions:type_name -> genpin.v1.Transaction
@@ -2723,55 +3122,60 @@ var file_genpin_v1_append_proto_depIdxs = []int32{
 	11, // 9: genpin.v1.Event.delete_edge:type_name -> genpin.v1.DeleteEdge
 	14, // 10: genpin.v1.Event.put_document:type_name -> genpin.v1.PutDocument
 	15, // 11: genpin.v1.Event.retract_document:type_name -> genpin.v1.RetractDocument
-	16, // 12: genpin.v1.Event.mark_invalid:type_name -> genpin.v1.MarkInvalid
+	20, // 12: genpin.v1.Event.mark_invalid:type_name -> genpin.v1.MarkInvalid
 	12, // 13: genpin.v1.Event.put_key:type_name -> genpin.v1.PutKey
 	13, // 14: genpin.v1.Event.delete_key:type_name -> genpin.v1.DeleteKey
-	31, // 15: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
-	31, // 16: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
-	31, // 17: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
-	31, // 18: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
-	32, // 19: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
-	24, // 20: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
-	33, // 21: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
-	34, // 22: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
-	32, // 23: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
-	24, // 24: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
-	16, // 25: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
-	33, // 26: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
-	34, // 27: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
-	32, // 28: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	32, // 29: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	5,  // 30: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	32, // 31: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	32, // 32: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 33: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 34: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 35: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	17, // 36: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	25, // 37: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	18, // 38: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
-	20, // 39: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
-	22, // 40: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
-	35, // 41: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	27, // 42: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	28, // 43: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	29, // 44: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	3,  // 45: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	3,  // 46: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	26, // 47: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	26, // 48: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	19, // 49: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
-	21, // 50: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
-	23, // 51: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
-	36, // 52: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	30, // 53: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	30, // 54: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	30, // 55: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	45, // [45:56] is the sub-list for method output_type
-	34, // [34:45] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	16, // 15: genpin.v1.Event.put_own_document:type_name -> genpin.v1.PutOwnDocument
+	17, // 16: genpin.v1.Event.retract_own_document:type_name -> genpin.v1.RetractOwnDocument
+	18, // 17: genpin.v1.Event.put_vector:type_name -> genpin.v1.PutVector
+	19, // 18: genpin.v1.Event.delete_vector:type_name -> genpin.v1.DeleteVector
+	35, // 19: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
+	35, // 20: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
+	35, // 21: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
+	35, // 22: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
+	14, // 23: genpin.v1.PutOwnDocument.document:type_name -> genpin.v1.PutDocument
+	36, // 24: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
+	28, // 25: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
+	37, // 26: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
+	38, // 27: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
+	36, // 28: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	28, // 29: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	20, // 30: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
+	37, // 31: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
+	38, // 32: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
+	36, // 33: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	36, // 34: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 35: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	36, // 36: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	36, // 37: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 38: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 39: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 40: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	21, // 41: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	29, // 42: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	22, // 43: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	24, // 44: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	26, // 45: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	39, // 46: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	31, // 47: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	32, // 48: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	33, // 49: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 50: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 51: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	30, // 52: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	30, // 53: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	23, // 54: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	25, // 55: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	27, // 56: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	40, // 57: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	34, // 58: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	34, // 59: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	34, // 60: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	50, // [50:61] is the sub-list for method output_type
+	39, // [39:50] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }
@@ -2793,6 +3197,14 @@ func file_genpin_v1_append_proto_init() {
 		(*Event_MarkInvalid)(nil),
 		(*Event_PutKey)(nil),
 		(*Event_DeleteKey)(nil),
+		(*Event_PutOwnDocument)(nil),
+		(*Event_RetractOwnDocument)(nil),
+		(*Event_PutVector)(nil),
+		(*Event_DeleteVector)(nil),
+	}
+	file_genpin_v1_append_proto_msgTypes[17].OneofWrappers = []any{
+		(*PutVector_Text)(nil),
+		(*PutVector_TextSha256)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2800,7 +3212,7 @@ func file_genpin_v1_append_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_append_proto_rawDesc), len(file_genpin_v1_append_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

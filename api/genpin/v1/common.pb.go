@@ -266,7 +266,7 @@ type Schema struct {
 	// Increases by one with every change.
 	Version       uint64                `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	FeatureGroups []*FeatureGroupSchema `protobuf:"bytes,2,rep,name=feature_groups,json=featureGroups,proto3" json:"feature_groups,omitempty"`
-	// Absent until documents are configured; fixed afterwards.
+	// The default vector, which has no name and is written with its document. Absent until it is configured.
 	Documents          *DocumentSchema      `protobuf:"bytes,3,opt,name=documents,proto3" json:"documents,omitempty"`
 	FilterRestrictions []*FilterRestriction `protobuf:"bytes,4,rep,name=filter_restrictions,json=filterRestrictions,proto3" json:"filter_restrictions,omitempty"`
 	// Set only in the result of OutboxService.ExtendSchema: a generation that has this schema.
@@ -276,8 +276,10 @@ type Schema struct {
 	// If there are any, a walk that names another edge type is refused.
 	EdgeTypes []*EdgeTypeSchema `protobuf:"bytes,9,rep,name=edge_types,json=edgeTypes,proto3" json:"edge_types,omitempty"`
 	// If there are any, a filter that names another label is refused.
-	Labels        []*LabelSchema     `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty"`
-	UniqueKeys    []*UniqueKeySchema `protobuf:"bytes,11,rep,name=unique_keys,json=uniqueKeys,proto3" json:"unique_keys,omitempty"`
+	Labels     []*LabelSchema     `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty"`
+	UniqueKeys []*UniqueKeySchema `protobuf:"bytes,11,rep,name=unique_keys,json=uniqueKeys,proto3" json:"unique_keys,omitempty"`
+	// The named vectors of documents.
+	Vectors       []*VectorSchema `protobuf:"bytes,13,rep,name=vectors,proto3" json:"vectors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -371,6 +373,13 @@ func (x *Schema) GetLabels() []*LabelSchema {
 func (x *Schema) GetUniqueKeys() []*UniqueKeySchema {
 	if x != nil {
 		return x.UniqueKeys
+	}
+	return nil
+}
+
+func (x *Schema) GetVectors() []*VectorSchema {
+	if x != nil {
+		return x.Vectors
 	}
 	return nil
 }
@@ -768,8 +777,10 @@ type DocumentSchema struct {
 	Dimension       uint32                 `protobuf:"varint,1,opt,name=dimension,proto3" json:"dimension,omitempty"`
 	Metric          Metric                 `protobuf:"varint,2,opt,name=metric,proto3,enum=genpin.v1.Metric" json:"metric,omitempty"`
 	FirstGeneration uint64                 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The generation that dropped the default vector, or 0. The documents stay.
+	EndGeneration uint64 `protobuf:"varint,4,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DocumentSchema) Reset() {
@@ -823,18 +834,104 @@ func (x *DocumentSchema) GetFirstGeneration() uint64 {
 	return 0
 }
 
+func (x *DocumentSchema) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
+	}
+	return 0
+}
+
+type VectorSchema struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Dimension       uint32                 `protobuf:"varint,2,opt,name=dimension,proto3" json:"dimension,omitempty"`
+	Metric          Metric                 `protobuf:"varint,3,opt,name=metric,proto3,enum=genpin.v1.Metric" json:"metric,omitempty"`
+	FirstGeneration uint64                 `protobuf:"varint,4,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	// The generation that dropped the vector, or 0.
+	EndGeneration uint64 `protobuf:"varint,5,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VectorSchema) Reset() {
+	*x = VectorSchema{}
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VectorSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VectorSchema) ProtoMessage() {}
+
+func (x *VectorSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VectorSchema.ProtoReflect.Descriptor instead.
+func (*VectorSchema) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *VectorSchema) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *VectorSchema) GetDimension() uint32 {
+	if x != nil {
+		return x.Dimension
+	}
+	return 0
+}
+
+func (x *VectorSchema) GetMetric() Metric {
+	if x != nil {
+		return x.Metric
+	}
+	return Metric_METRIC_UNSPECIFIED
+}
+
+func (x *VectorSchema) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
+func (x *VectorSchema) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
+	}
+	return 0
+}
+
 // DropFromSchemaRequest names what to drop. A dropped name cannot be used again.
 type DropFromSchemaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FeatureGroups []string               `protobuf:"bytes,1,rep,name=feature_groups,json=featureGroups,proto3" json:"feature_groups,omitempty"`
 	Columns       []*ColumnReference     `protobuf:"bytes,2,rep,name=columns,proto3" json:"columns,omitempty"`
+	Vectors       []string               `protobuf:"bytes,5,rep,name=vectors,proto3" json:"vectors,omitempty"`
+	DefaultVector bool                   `protobuf:"varint,6,opt,name=default_vector,json=defaultVector,proto3" json:"default_vector,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DropFromSchemaRequest) Reset() {
 	*x = DropFromSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +943,7 @@ func (x *DropFromSchemaRequest) String() string {
 func (*DropFromSchemaRequest) ProtoMessage() {}
 
 func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +956,7 @@ func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropFromSchemaRequest.ProtoReflect.Descriptor instead.
 func (*DropFromSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DropFromSchemaRequest) GetFeatureGroups() []string {
@@ -876,6 +973,20 @@ func (x *DropFromSchemaRequest) GetColumns() []*ColumnReference {
 	return nil
 }
 
+func (x *DropFromSchemaRequest) GetVectors() []string {
+	if x != nil {
+		return x.Vectors
+	}
+	return nil
+}
+
+func (x *DropFromSchemaRequest) GetDefaultVector() bool {
+	if x != nil {
+		return x.DefaultVector
+	}
+	return false
+}
+
 type ColumnReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Group         string                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -886,7 +997,7 @@ type ColumnReference struct {
 
 func (x *ColumnReference) Reset() {
 	*x = ColumnReference{}
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1009,7 @@ func (x *ColumnReference) String() string {
 func (*ColumnReference) ProtoMessage() {}
 
 func (x *ColumnReference) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1022,7 @@ func (x *ColumnReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnReference.ProtoReflect.Descriptor instead.
 func (*ColumnReference) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ColumnReference) GetGroup() string {
@@ -943,7 +1054,7 @@ type GetSchemaRequest struct {
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1066,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1079,7 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetSchemaRequest) GetGeneration() uint64 {
@@ -1003,7 +1114,7 @@ type PublicationBlocker struct {
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1126,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1139,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -1081,7 +1192,7 @@ type WriteSet struct {
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1204,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1217,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -1162,7 +1273,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1285,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1298,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1242,7 +1353,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1365,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1378,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1289,7 +1400,7 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xfb\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x04\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
@@ -1302,7 +1413,8 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x06labels\x18\n" +
 	" \x03(\v2\x16.genpin.v1.LabelSchemaR\x06labels\x12;\n" +
 	"\vunique_keys\x18\v \x03(\v2\x1a.genpin.v1.UniqueKeySchemaR\n" +
-	"uniqueKeysJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"P\n" +
+	"uniqueKeys\x121\n" +
+	"\avectors\x18\r \x03(\v2\x17.genpin.v1.VectorSchemaR\avectorsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"P\n" +
 	"\x0fUniqueKeySchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\"O\n" +
@@ -1330,14 +1442,23 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x15.genpin.v1.ColumnTypeR\x04type\x12)\n" +
 	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x12%\n" +
-	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\x84\x01\n" +
+	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\xab\x01\n" +
 	"\x0eDocumentSchema\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12)\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\x12)\n" +
-	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\"t\n" +
+	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x12%\n" +
+	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\xbd\x01\n" +
+	"\fVectorSchema\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
+	"\tdimension\x18\x02 \x01(\rR\tdimension\x12)\n" +
+	"\x06metric\x18\x03 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\x12)\n" +
+	"\x10first_generation\x18\x04 \x01(\x04R\x0ffirstGeneration\x12%\n" +
+	"\x0eend_generation\x18\x05 \x01(\x04R\rendGeneration\"\xb5\x01\n" +
 	"\x15DropFromSchemaRequest\x12%\n" +
 	"\x0efeature_groups\x18\x01 \x03(\tR\rfeatureGroups\x124\n" +
-	"\acolumns\x18\x02 \x03(\v2\x1a.genpin.v1.ColumnReferenceR\acolumns\";\n" +
+	"\acolumns\x18\x02 \x03(\v2\x1a.genpin.v1.ColumnReferenceR\acolumns\x12\x18\n" +
+	"\avectors\x18\x05 \x03(\tR\avectors\x12%\n" +
+	"\x0edefault_vector\x18\x06 \x01(\bR\rdefaultVector\";\n" +
 	"\x0fColumnReference\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"]\n" +
@@ -1403,7 +1524,7 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                    // 0: genpin.v1.Store
 	(ColumnType)(0),               // 1: genpin.v1.ColumnType
@@ -1417,38 +1538,41 @@ var file_genpin_v1_common_proto_goTypes = []any{
 	(*FeatureGroupSchema)(nil),    // 9: genpin.v1.FeatureGroupSchema
 	(*Column)(nil),                // 10: genpin.v1.Column
 	(*DocumentSchema)(nil),        // 11: genpin.v1.DocumentSchema
-	(*DropFromSchemaRequest)(nil), // 12: genpin.v1.DropFromSchemaRequest
-	(*ColumnReference)(nil),       // 13: genpin.v1.ColumnReference
-	(*GetSchemaRequest)(nil),      // 14: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil),    // 15: genpin.v1.PublicationBlocker
-	(*WriteSet)(nil),              // 16: genpin.v1.WriteSet
-	(*SourceState)(nil),           // 17: genpin.v1.SourceState
-	(*SourceList)(nil),            // 18: genpin.v1.SourceList
-	nil,                           // 19: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil),   // 20: google.protobuf.Duration
+	(*VectorSchema)(nil),          // 12: genpin.v1.VectorSchema
+	(*DropFromSchemaRequest)(nil), // 13: genpin.v1.DropFromSchemaRequest
+	(*ColumnReference)(nil),       // 14: genpin.v1.ColumnReference
+	(*GetSchemaRequest)(nil),      // 15: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),    // 16: genpin.v1.PublicationBlocker
+	(*WriteSet)(nil),              // 17: genpin.v1.WriteSet
+	(*SourceState)(nil),           // 18: genpin.v1.SourceState
+	(*SourceList)(nil),            // 19: genpin.v1.SourceList
+	nil,                           // 20: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	19, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	20, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
 	9,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
 	11, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
 	8,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
 	6,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
 	7,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
 	5,  // 6: genpin.v1.Schema.unique_keys:type_name -> genpin.v1.UniqueKeySchema
-	10, // 7: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
-	1,  // 8: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
-	2,  // 9: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	13, // 10: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
-	0,  // 11: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	20, // 12: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	16, // 13: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	20, // 14: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	17, // 15: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 7: genpin.v1.Schema.vectors:type_name -> genpin.v1.VectorSchema
+	10, // 8: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
+	1,  // 9: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
+	2,  // 10: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
+	2,  // 11: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
+	14, // 12: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
+	0,  // 13: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	21, // 14: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	17, // 15: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	21, // 16: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	18, // 17: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1462,7 +1586,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -367,6 +367,10 @@ func (x *MutationList) GetMutations() []*Mutation {
 //	edge      source id  type, 0x00, target id      google.protobuf.Struct of properties
 //	key       value      0x00, name                 Node with the entity's id only
 //	document  id         empty                      StoredDocument
+//	vector    id         "v", name, 0x00            StoredVector
+//
+// The key of an own document and of its vectors is 0xff, followed by the owner's id. Their subkeys are "d", id and
+// "v", name, 0x00, id.
 type Mutation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

@@ -769,7 +769,15 @@ type DocumentQuery struct {
 	// Return documents without their text.
 	OmitText bool `protobuf:"varint,4,opt,name=omit_text,json=omitText,proto3" json:"omit_text,omitempty"`
 	// A document must match it, and the filters.
-	Predicate     *Predicate `protobuf:"bytes,5,opt,name=predicate,proto3" json:"predicate,omitempty"`
+	Predicate *Predicate `protobuf:"bytes,5,opt,name=predicate,proto3" json:"predicate,omitempty"`
+	// The named vector that vector is compared with. Empty for the default vector.
+	VectorName string `protobuf:"bytes,6,opt,name=vector_name,json=vectorName,proto3" json:"vector_name,omitempty"`
+	// Instead of a search: fetches those of the documents that exist, with the score 0. Excludes the fields above, except omit_text.
+	Ids []string `protobuf:"bytes,7,rep,name=ids,proto3" json:"ids,omitempty"`
+	// Adds the own documents of this entity to the shared ones.
+	OwnerId string `protobuf:"bytes,8,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	// Instead of owner_id. A key or a hop that gives no entity adds no documents, and a hop that gives several is refused.
+	Owner         *EntityReference `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -835,6 +843,34 @@ func (x *DocumentQuery) GetOmitText() bool {
 func (x *DocumentQuery) GetPredicate() *Predicate {
 	if x != nil {
 		return x.Predicate
+	}
+	return nil
+}
+
+func (x *DocumentQuery) GetVectorName() string {
+	if x != nil {
+		return x.VectorName
+	}
+	return ""
+}
+
+func (x *DocumentQuery) GetIds() []string {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *DocumentQuery) GetOwnerId() string {
+	if x != nil {
+		return x.OwnerId
+	}
+	return ""
+}
+
+func (x *DocumentQuery) GetOwner() *EntityReference {
+	if x != nil {
+		return x.Owner
 	}
 	return nil
 }
@@ -972,16 +1008,20 @@ type GetContextResponse struct {
 	// The selected groups that exist, ordered by entity id, then by name.
 	Features []*FeatureGroup `protobuf:"bytes,7,rep,name=features,proto3" json:"features,omitempty"`
 	Walk     *Walk           `protobuf:"bytes,8,opt,name=walk,proto3" json:"walk,omitempty"`
-	// By descending score, then ascending id.
+	// By descending score, then ascending id. An own document precedes a shared one with its id.
 	Documents []*Document `protobuf:"bytes,9,rep,name=documents,proto3" json:"documents,omitempty"`
 	// The documents that are marked as invalid at this generation, whatever the filters. The search has skipped them.
 	InvalidDocumentCount uint64 `protobuf:"varint,10,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
 	// Set if the request has a Predicate. Discard a response that lacks it then: a gateway of release 1f8b8a7 ignores predicates.
 	HasAppliedPredicates bool `protobuf:"varint,11,opt,name=has_applied_predicates,json=hasAppliedPredicates,proto3" json:"has_applied_predicates,omitempty"`
-	// The distinct unique keys of the request: those of features in their order, then that of walk.
-	Keys          []*ResolvedKey `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The distinct unique keys of the request: those of features in their order, then that of walk, then that of documents.
+	Keys []*ResolvedKey `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The valid documents that the search has skipped, whatever the filters, because they lack the searched vector or
+	// their text has changed since it was computed. It is 0 once a vector is complete. Both counts are also 0 if a filter
+	// has no value, because nothing is searched then.
+	MissingVectorCount uint64 `protobuf:"varint,15,opt,name=missing_vector_count,json=missingVectorCount,proto3" json:"missing_vector_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetContextResponse) Reset() {
@@ -1096,6 +1136,13 @@ func (x *GetContextResponse) GetKeys() []*ResolvedKey {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *GetContextResponse) GetMissingVectorCount() uint64 {
+	if x != nil {
+		return x.MissingVectorCount
+	}
+	return 0
 }
 
 type FeatureGroup struct {
@@ -1421,9 +1468,11 @@ type Document struct {
 	WrittenGeneration uint64                 `protobuf:"varint,2,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
 	Score             float32                `protobuf:"fixed32,3,opt,name=score,proto3" json:"score,omitempty"`
 	// Each has the form "name=value".
-	Labels        []string         `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
-	Text          string           `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
-	Properties    *structpb.Struct `protobuf:"bytes,7,opt,name=properties,proto3" json:"properties,omitempty"`
+	Labels     []string         `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty"`
+	Text       string           `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
+	Properties *structpb.Struct `protobuf:"bytes,7,opt,name=properties,proto3" json:"properties,omitempty"`
+	// Empty for a shared document.
+	OwnerId       string `protobuf:"bytes,8,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1498,6 +1547,13 @@ func (x *Document) GetProperties() *structpb.Struct {
 		return x.Properties
 	}
 	return nil
+}
+
+func (x *Document) GetOwnerId() string {
+	if x != nil {
+		return x.OwnerId
+	}
+	return ""
 }
 
 type ContextRequestBatch struct {
@@ -1949,20 +2005,25 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\boperator\x18\x06 \x01(\x0e2\x13.genpin.v1.OperatorR\boperator\x12(\n" +
 	"\x04type\x18\a \x01(\x0e2\x14.genpin.v1.ValueTypeR\x04type\x12\x16\n" +
 	"\x06values\x18\b \x03(\tR\x06values\x124\n" +
-	"\tfrom_walk\x18\t \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"\xb8\x01\n" +
+	"\tfrom_walk\x18\t \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"\xb8\x02\n" +
 	"\rDocumentQuery\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\f\n" +
 	"\x01k\x18\x02 \x01(\rR\x01k\x120\n" +
 	"\afilters\x18\x03 \x03(\v2\x16.genpin.v1.LabelFilterR\afilters\x12\x1b\n" +
 	"\tomit_text\x18\x04 \x01(\bR\bomitText\x122\n" +
-	"\tpredicate\x18\x05 \x01(\v2\x14.genpin.v1.PredicateR\tpredicate\"o\n" +
+	"\tpredicate\x18\x05 \x01(\v2\x14.genpin.v1.PredicateR\tpredicate\x12\x1f\n" +
+	"\vvector_name\x18\x06 \x01(\tR\n" +
+	"vectorName\x12\x10\n" +
+	"\x03ids\x18\a \x03(\tR\x03ids\x12\x19\n" +
+	"\bowner_id\x18\b \x01(\tR\aownerId\x120\n" +
+	"\x05owner\x18\t \x01(\v2\x1a.genpin.v1.EntityReferenceR\x05owner\"o\n" +
 	"\vLabelFilter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x124\n" +
 	"\tfrom_walk\x18\x03 \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"<\n" +
 	"\fWalkProperty\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
-	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xea\x04\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\x9c\x05\n" +
 	"\x12GetContextResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1979,7 +2040,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x16invalid_document_count\x18\n" +
 	" \x01(\x04R\x14invalidDocumentCount\x124\n" +
 	"\x16has_applied_predicates\x18\v \x01(\bR\x14hasAppliedPredicates\x12*\n" +
-	"\x04keys\x18\f \x03(\v2\x16.genpin.v1.ResolvedKeyR\x04keys\"\x9e\x02\n" +
+	"\x04keys\x18\f \x03(\v2\x16.genpin.v1.ResolvedKeyR\x04keys\x120\n" +
+	"\x14missing_vector_count\x18\x0f \x01(\x04R\x12missingVectorCount\"\x9e\x02\n" +
 	"\fFeatureGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12/\n" +
@@ -2007,7 +2069,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x127\n" +
 	"\n" +
 	"properties\x18\x04 \x01(\v2\x17.google.protobuf.StructR\n" +
-	"properties\"\xc4\x01\n" +
+	"properties\"\xdf\x01\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12\x14\n" +
@@ -2016,7 +2078,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x127\n" +
 	"\n" +
 	"properties\x18\a \x01(\v2\x17.google.protobuf.StructR\n" +
-	"properties\"L\n" +
+	"properties\x12\x19\n" +
+	"\bowner_id\x18\b \x01(\tR\aownerId\"L\n" +
 	"\x13ContextRequestBatch\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.genpin.v1.ContextRequestR\brequests\"\x99\x01\n" +
 	"\x0eContextRequest\x12\x0e\n" +
@@ -2131,41 +2194,42 @@ var file_genpin_v1_read_proto_depIdxs = []int32{
 	12, // 15: genpin.v1.Predicate.from_walk:type_name -> genpin.v1.WalkProperty
 	11, // 16: genpin.v1.DocumentQuery.filters:type_name -> genpin.v1.LabelFilter
 	9,  // 17: genpin.v1.DocumentQuery.predicate:type_name -> genpin.v1.Predicate
-	12, // 18: genpin.v1.LabelFilter.from_walk:type_name -> genpin.v1.WalkProperty
-	27, // 19: genpin.v1.GetContextResponse.staleness:type_name -> google.protobuf.Duration
-	27, // 20: genpin.v1.GetContextResponse.lease_duration:type_name -> google.protobuf.Duration
-	28, // 21: genpin.v1.GetContextResponse.publication_blocker:type_name -> genpin.v1.PublicationBlocker
-	14, // 22: genpin.v1.GetContextResponse.features:type_name -> genpin.v1.FeatureGroup
-	15, // 23: genpin.v1.GetContextResponse.walk:type_name -> genpin.v1.Walk
-	18, // 24: genpin.v1.GetContextResponse.documents:type_name -> genpin.v1.Document
-	6,  // 25: genpin.v1.GetContextResponse.keys:type_name -> genpin.v1.ResolvedKey
-	29, // 26: genpin.v1.FeatureGroup.values:type_name -> google.protobuf.Struct
-	17, // 27: genpin.v1.Walk.start:type_name -> genpin.v1.Node
-	16, // 28: genpin.v1.Walk.steps:type_name -> genpin.v1.WalkStep
-	29, // 29: genpin.v1.WalkStep.edge_properties:type_name -> google.protobuf.Struct
-	17, // 30: genpin.v1.WalkStep.target:type_name -> genpin.v1.Node
-	29, // 31: genpin.v1.Node.properties:type_name -> google.protobuf.Struct
-	29, // 32: genpin.v1.Document.properties:type_name -> google.protobuf.Struct
-	20, // 33: genpin.v1.ContextRequestBatch.requests:type_name -> genpin.v1.ContextRequest
-	2,  // 34: genpin.v1.ContextRequest.request:type_name -> genpin.v1.GetContextRequest
-	22, // 35: genpin.v1.ContextResultBatch.results:type_name -> genpin.v1.ContextResult
-	13, // 36: genpin.v1.ContextResult.response:type_name -> genpin.v1.GetContextResponse
-	30, // 37: genpin.v1.ContextResult.error:type_name -> genpin.v1.Error
-	2,  // 38: genpin.v1.ReadService.GetContext:input_type -> genpin.v1.GetContextRequest
-	19, // 39: genpin.v1.ReadService.StreamContexts:input_type -> genpin.v1.ContextRequestBatch
-	23, // 40: genpin.v1.ReadService.WatchGenerations:input_type -> genpin.v1.WatchGenerationsRequest
-	31, // 41: genpin.v1.ReadService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	25, // 42: genpin.v1.ReadService.GetEndpoints:input_type -> genpin.v1.GetEndpointsRequest
-	13, // 43: genpin.v1.ReadService.GetContext:output_type -> genpin.v1.GetContextResponse
-	21, // 44: genpin.v1.ReadService.StreamContexts:output_type -> genpin.v1.ContextResultBatch
-	24, // 45: genpin.v1.ReadService.WatchGenerations:output_type -> genpin.v1.WatchGenerationsResponse
-	32, // 46: genpin.v1.ReadService.GetSchema:output_type -> genpin.v1.Schema
-	26, // 47: genpin.v1.ReadService.GetEndpoints:output_type -> genpin.v1.Endpoints
-	43, // [43:48] is the sub-list for method output_type
-	38, // [38:43] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	4,  // 18: genpin.v1.DocumentQuery.owner:type_name -> genpin.v1.EntityReference
+	12, // 19: genpin.v1.LabelFilter.from_walk:type_name -> genpin.v1.WalkProperty
+	27, // 20: genpin.v1.GetContextResponse.staleness:type_name -> google.protobuf.Duration
+	27, // 21: genpin.v1.GetContextResponse.lease_duration:type_name -> google.protobuf.Duration
+	28, // 22: genpin.v1.GetContextResponse.publication_blocker:type_name -> genpin.v1.PublicationBlocker
+	14, // 23: genpin.v1.GetContextResponse.features:type_name -> genpin.v1.FeatureGroup
+	15, // 24: genpin.v1.GetContextResponse.walk:type_name -> genpin.v1.Walk
+	18, // 25: genpin.v1.GetContextResponse.documents:type_name -> genpin.v1.Document
+	6,  // 26: genpin.v1.GetContextResponse.keys:type_name -> genpin.v1.ResolvedKey
+	29, // 27: genpin.v1.FeatureGroup.values:type_name -> google.protobuf.Struct
+	17, // 28: genpin.v1.Walk.start:type_name -> genpin.v1.Node
+	16, // 29: genpin.v1.Walk.steps:type_name -> genpin.v1.WalkStep
+	29, // 30: genpin.v1.WalkStep.edge_properties:type_name -> google.protobuf.Struct
+	17, // 31: genpin.v1.WalkStep.target:type_name -> genpin.v1.Node
+	29, // 32: genpin.v1.Node.properties:type_name -> google.protobuf.Struct
+	29, // 33: genpin.v1.Document.properties:type_name -> google.protobuf.Struct
+	20, // 34: genpin.v1.ContextRequestBatch.requests:type_name -> genpin.v1.ContextRequest
+	2,  // 35: genpin.v1.ContextRequest.request:type_name -> genpin.v1.GetContextRequest
+	22, // 36: genpin.v1.ContextResultBatch.results:type_name -> genpin.v1.ContextResult
+	13, // 37: genpin.v1.ContextResult.response:type_name -> genpin.v1.GetContextResponse
+	30, // 38: genpin.v1.ContextResult.error:type_name -> genpin.v1.Error
+	2,  // 39: genpin.v1.ReadService.GetContext:input_type -> genpin.v1.GetContextRequest
+	19, // 40: genpin.v1.ReadService.StreamContexts:input_type -> genpin.v1.ContextRequestBatch
+	23, // 41: genpin.v1.ReadService.WatchGenerations:input_type -> genpin.v1.WatchGenerationsRequest
+	31, // 42: genpin.v1.ReadService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	25, // 43: genpin.v1.ReadService.GetEndpoints:input_type -> genpin.v1.GetEndpointsRequest
+	13, // 44: genpin.v1.ReadService.GetContext:output_type -> genpin.v1.GetContextResponse
+	21, // 45: genpin.v1.ReadService.StreamContexts:output_type -> genpin.v1.ContextResultBatch
+	24, // 46: genpin.v1.ReadService.WatchGenerations:output_type -> genpin.v1.WatchGenerationsResponse
+	32, // 47: genpin.v1.ReadService.GetSchema:output_type -> genpin.v1.Schema
+	26, // 48: genpin.v1.ReadService.GetEndpoints:output_type -> genpin.v1.Endpoints
+	44, // [44:49] is the sub-list for method output_type
+	39, // [39:44] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_read_proto_init() }

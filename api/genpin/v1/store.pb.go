@@ -1101,7 +1101,9 @@ type SearchQuery struct {
 	PrefersLabels bool `protobuf:"varint,8,opt,name=prefers_labels,json=prefersLabels,proto3" json:"prefers_labels,omitempty"`
 	// A document must match it too. A comparison with from_walk has the walk's texts in values, and those that are not
 	// of its type are ignored.
-	Predicate     *Predicate `protobuf:"bytes,9,opt,name=predicate,proto3" json:"predicate,omitempty"`
+	Predicate *Predicate `protobuf:"bytes,9,opt,name=predicate,proto3" json:"predicate,omitempty"`
+	// If not empty: ranks the shared documents whose text has the digest in their StoredVector of this name.
+	VectorName    string `protobuf:"bytes,10,opt,name=vector_name,json=vectorName,proto3" json:"vector_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1199,6 +1201,13 @@ func (x *SearchQuery) GetPredicate() *Predicate {
 	return nil
 }
 
+func (x *SearchQuery) GetVectorName() string {
+	if x != nil {
+		return x.VectorName
+	}
+	return ""
+}
+
 type LabelSet struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Labels []string               `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
@@ -1270,8 +1279,12 @@ type SearchResult struct {
 	InvalidDocumentCount uint64 `protobuf:"varint,3,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
 	// Set if the query has a predicate. A read fails with CAPABILITY_MISSING if the result lacks it.
 	HasAppliedPredicate bool `protobuf:"varint,4,opt,name=has_applied_predicate,json=hasAppliedPredicate,proto3" json:"has_applied_predicate,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The shared documents of the query's shards, other than marks, that have no usable vector of the query's name.
+	MissingVectorCount uint64 `protobuf:"varint,5,opt,name=missing_vector_count,json=missingVectorCount,proto3" json:"missing_vector_count,omitempty"`
+	// Set if the query has a vector_name. A read fails with CAPABILITY_MISSING if the result lacks it.
+	HasAppliedVectorName bool `protobuf:"varint,6,opt,name=has_applied_vector_name,json=hasAppliedVectorName,proto3" json:"has_applied_vector_name,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SearchResult) Reset() {
@@ -1332,11 +1345,26 @@ func (x *SearchResult) GetHasAppliedPredicate() bool {
 	return false
 }
 
+func (x *SearchResult) GetMissingVectorCount() uint64 {
+	if x != nil {
+		return x.MissingVectorCount
+	}
+	return 0
+}
+
+func (x *SearchResult) GetHasAppliedVectorName() bool {
+	if x != nil {
+		return x.HasAppliedVectorName
+	}
+	return false
+}
+
 type SearchHit struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Id                []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Score             float32                `protobuf:"fixed32,2,opt,name=score,proto3" json:"score,omitempty"`
-	WrittenGeneration uint64                 `protobuf:"varint,3,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Score float32                `protobuf:"fixed32,2,opt,name=score,proto3" json:"score,omitempty"`
+	// That of the document, also in a search of a named vector.
+	WrittenGeneration uint64 `protobuf:"varint,3,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
 	// The encoded StoredDocument, possibly without its vector, if the query asks for it.
 	Value         []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1472,6 +1500,60 @@ func (x *StoredDocument) GetVector() []float32 {
 	return nil
 }
 
+// StoredVector is the value of a named vector.
+type StoredVector struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 bytes.
+	TextSha256    []byte    `protobuf:"bytes,1,opt,name=text_sha256,json=textSha256,proto3" json:"text_sha256,omitempty"`
+	Vector        []float32 `protobuf:"fixed32,2,rep,packed,name=vector,proto3" json:"vector,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredVector) Reset() {
+	*x = StoredVector{}
+	mi := &file_genpin_v1_store_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredVector) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredVector) ProtoMessage() {}
+
+func (x *StoredVector) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredVector.ProtoReflect.Descriptor instead.
+func (*StoredVector) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *StoredVector) GetTextSha256() []byte {
+	if x != nil {
+		return x.TextSha256
+	}
+	return nil
+}
+
+func (x *StoredVector) GetVector() []float32 {
+	if x != nil {
+		return x.Vector
+	}
+	return nil
+}
+
 var File_genpin_v1_store_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_store_proto_rawDesc = "" +
@@ -1573,7 +1655,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x12scanned_through_id\x18\n" +
 	" \x01(\fR\x10scannedThroughId\x12#\n" +
 	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
-	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xd4\x02\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xf5\x02\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1585,16 +1667,21 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\rR\x06shards\x126\n" +
 	"\x17values_after_generation\x18\a \x01(\x04R\x15valuesAfterGeneration\x12%\n" +
 	"\x0eprefers_labels\x18\b \x01(\bR\rprefersLabels\x122\n" +
-	"\tpredicate\x18\t \x01(\v2\x14.genpin.v1.PredicateR\tpredicate\"[\n" +
+	"\tpredicate\x18\t \x01(\v2\x14.genpin.v1.PredicateR\tpredicate\x12\x1f\n" +
+	"\vvector_name\x18\n" +
+	" \x01(\tR\n" +
+	"vectorName\"[\n" +
 	"\bLabelSet\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
-	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\xca\x01\n" +
+	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\xb3\x02\n" +
 	"\fSearchResult\x12(\n" +
 	"\x04hits\x18\x01 \x03(\v2\x14.genpin.v1.SearchHitR\x04hits\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.genpin.v1.ErrorR\x05error\x124\n" +
 	"\x16invalid_document_count\x18\x03 \x01(\x04R\x14invalidDocumentCount\x122\n" +
-	"\x15has_applied_predicate\x18\x04 \x01(\bR\x13hasAppliedPredicate\"v\n" +
+	"\x15has_applied_predicate\x18\x04 \x01(\bR\x13hasAppliedPredicate\x120\n" +
+	"\x14missing_vector_count\x18\x05 \x01(\x04R\x12missingVectorCount\x125\n" +
+	"\x17has_applied_vector_name\x18\x06 \x01(\bR\x14hasAppliedVectorName\"v\n" +
 	"\tSearchHit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x02R\x05score\x12-\n" +
@@ -1606,7 +1693,11 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"properties\x18\a \x01(\v2\x17.google.protobuf.StructR\n" +
 	"properties\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\tR\x04text\x12\x16\n" +
-	"\x06vector\x18\x06 \x03(\x02R\x06vector2\xdd\x01\n" +
+	"\x06vector\x18\x06 \x03(\x02R\x06vector\"G\n" +
+	"\fStoredVector\x12\x1f\n" +
+	"\vtext_sha256\x18\x01 \x01(\fR\n" +
+	"textSha256\x12\x16\n" +
+	"\x06vector\x18\x02 \x03(\x02R\x06vector2\xdd\x01\n" +
 	"\fStoreService\x12E\n" +
 	"\x04Read\x12\x1b.genpin.v1.StoreReadRequest\x1a\x1c.genpin.v1.StoreReadResponse(\x010\x01\x12;\n" +
 	"\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12I\n" +
@@ -1625,7 +1716,7 @@ func file_genpin_v1_store_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_store_proto_rawDescData
 }
 
-var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_genpin_v1_store_proto_goTypes = []any{
 	(*ListShardsRequest)(nil),  // 0: genpin.v1.ListShardsRequest
 	(*ListShardsResponse)(nil), // 1: genpin.v1.ListShardsResponse
@@ -1646,13 +1737,14 @@ var file_genpin_v1_store_proto_goTypes = []any{
 	(*SearchResult)(nil),       // 16: genpin.v1.SearchResult
 	(*SearchHit)(nil),          // 17: genpin.v1.SearchHit
 	(*StoredDocument)(nil),     // 18: genpin.v1.StoredDocument
-	(Store)(0),                 // 19: genpin.v1.Store
-	(*Error)(nil),              // 20: genpin.v1.Error
-	(*HopFilter)(nil),          // 21: genpin.v1.HopFilter
-	(*Predicate)(nil),          // 22: genpin.v1.Predicate
-	(*structpb.Struct)(nil),    // 23: google.protobuf.Struct
-	(*GetSchemaRequest)(nil),   // 24: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),             // 25: genpin.v1.Schema
+	(*StoredVector)(nil),       // 19: genpin.v1.StoredVector
+	(Store)(0),                 // 20: genpin.v1.Store
+	(*Error)(nil),              // 21: genpin.v1.Error
+	(*HopFilter)(nil),          // 22: genpin.v1.HopFilter
+	(*Predicate)(nil),          // 23: genpin.v1.Predicate
+	(*structpb.Struct)(nil),    // 24: google.protobuf.Struct
+	(*GetSchemaRequest)(nil),   // 25: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),             // 26: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
@@ -1661,26 +1753,26 @@ var file_genpin_v1_store_proto_depIdxs = []int32{
 	6,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
 	16, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
 	10, // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
-	19, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
+	20, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
 	4,  // 7: genpin.v1.StoreReadResponse.schemas:type_name -> genpin.v1.GenerationSchema
 	7,  // 8: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	20, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	21, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
 	9,  // 10: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	21, // 11: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
-	20, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	22, // 11: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
+	21, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
 	11, // 13: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
 	12, // 14: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
 	13, // 15: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
 	15, // 16: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	22, // 17: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
+	23, // 17: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
 	17, // 18: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	20, // 19: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	23, // 20: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
+	21, // 19: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	24, // 20: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
 	2,  // 21: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	24, // 22: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	25, // 22: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
 	0,  // 23: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
 	3,  // 24: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	25, // 25: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	26, // 25: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
 	1,  // 26: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
 	24, // [24:27] is the sub-list for method output_type
 	21, // [21:24] is the sub-list for method input_type
@@ -1702,7 +1794,7 @@ func file_genpin_v1_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_store_proto_rawDesc), len(file_genpin_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

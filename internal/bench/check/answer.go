@@ -99,6 +99,8 @@ func (p *answerParser) parseResponse(fields fieldReader) {
 			p.parseWalk(fields.enter())
 		case 9<<tagShift | bytesType:
 			p.parseDocument(fields.enter())
+		case 15<<tagShift | varintType:
+			p.fail("missing_vector_count is %d, but every document is written with its vector", fields.integer)
 		case 12<<tagShift | bytesType:
 			p.parseKey(fields.enter())
 		}
@@ -192,7 +194,7 @@ func (p *answerParser) parseStep(fields fieldReader) {
 }
 
 func (p *answerParser) parseDocument(fields fieldReader) {
-	var id, text []byte
+	var id, ownerID, text []byte
 	var writtenGeneration, labelsDigest uint64
 	var score float32
 	for fields.next() {
@@ -207,11 +209,19 @@ func (p *answerParser) parseDocument(fields fieldReader) {
 			labelsDigest = extendDigest(labelsDigest, hashBytes(fields.bytes))
 		case 5<<tagShift | bytesType:
 			text = fields.bytes
+		case 8<<tagShift | bytesType:
+			ownerID = fields.bytes
 		}
 	}
 	key, isValid := source.ParseID(source.KindDocument, string(id))
-	if !isValid || int(key.Index()) >= p.dataset.GetDocumentIDCount() {
-		p.fail("unknown document %q", id)
+	isValid = isValid && int(key.Index()) < p.dataset.GetDocumentIDCount()
+	if len(ownerID) > 0 {
+		key, isValid = source.ParseID(source.KindOwnDocument, string(id))
+		isValid = isValid && key.Ordinal() < p.dataset.Profile.OwnDocumentsPerCustomer &&
+			key.Index() == p.customer && source.NewKey(source.KindCustomer, p.customer, 0, 0).HasID(string(ownerID))
+	}
+	if !isValid {
+		p.fail("unknown document %q, or one of another owner, %q", id, ownerID)
 	}
 	p.documents = append(p.documents, item{key, writtenGeneration, extendDigest(labelsDigest, hashBytes(text))})
 	p.scores = append(p.scores, score)

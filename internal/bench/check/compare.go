@@ -44,6 +44,8 @@ type comparer struct {
 	queryVector   []float64
 	// documents caches the version of each document that was compared last.
 	documents []documentSummary
+	// ownDocument is valid until the next summary of an own document.
+	ownDocument documentSummary
 	// prefetchedSum keeps the compiler from removing the loads of prefetchDocuments.
 	prefetchedSum uint64
 }
@@ -61,9 +63,12 @@ type documentSummary struct {
 
 func (c *comparer) summarizeDocument(key source.Key, stamp source.Stamp) *documentSummary {
 	dataset := c.model.dataset
-	summary := &c.documents[key.Index()]
-	if summary.norm != 0 && summary.stamp == stamp {
-		return summary
+	summary := &c.ownDocument
+	if key.Kind() == source.KindDocument {
+		summary = &c.documents[key.Index()]
+		if summary.norm != 0 && summary.stamp == stamp {
+			return summary
+		}
 	}
 	document := dataset.GetDocument(key, stamp)
 	dataset.FillVector(c.scratchVector, document.Vector)
@@ -106,6 +111,9 @@ func (c *comparer) compare(o *observation, generation uint64) *mismatch {
 // prefetchDocuments loads what compareDocuments needs of each hit. In this short loop the cache misses overlap.
 func (c *comparer) prefetchDocuments() {
 	for _, hit := range c.observation.documents {
+		if hit.key.Kind() == source.KindOwnDocument {
+			continue
+		}
 		entry := &c.model.documents.newestByIndex[hit.key.Index()]
 		summary := &c.documents[hit.key.Index()]
 		c.prefetchedSum += entry.generation + uint64(entry.links[len(linkStrides)-1]) + uint64(summary.stamp) + uint64(summary.model)
@@ -117,7 +125,7 @@ func (c *comparer) computeDigest(key source.Key, stamp source.Stamp) uint64 {
 	case source.KindFeatures:
 		c.row = dataset.AppendFeatureRow(c.row[:0], key, stamp)
 		return hashBytes(c.row)
-	case source.KindDocument:
+	case source.KindDocument, source.KindOwnDocument:
 		if c.observation.query.OmitText {
 			return c.summarizeDocument(key, stamp).digestWithoutText
 		}
@@ -234,13 +242,13 @@ func (c *comparer) compareEach(items []item) *mismatch {
 	return nil
 }
 
-// compareDocuments checks the version, filter, score and order of every hit. checkSearches finds missing ones.
+// compareDocuments checks the version, filter, score and order of every hit. checkSearches finds missing shared ones.
 func (c *comparer) compareDocuments() *mismatch {
 	o, dataset := c.observation, c.model.dataset
 	if len(o.documents) > source.K || len(o.documents) > 0 && !o.query.HasDocuments {
 		return &mismatch{"P8", fmt.Sprintf("the answer has %d documents, more than requested", len(o.documents))}
 	}
-	if len(o.documents) == 0 {
+	if !o.query.HasDocuments {
 		return nil
 	}
 	fillUnitVector(c.queryVector, c.scratchVector, dataset, o.query.Vector)
@@ -262,6 +270,26 @@ func (c *comparer) compareDocuments() *mismatch {
 		}
 		if i > 0 && (o.scores[i] > o.scores[i-1] || o.scores[i] == o.scores[i-1] && hit.key <= o.documents[i-1].key) {
 			return &mismatch{"P8", fmt.Sprintf("%v with score %v follows %v with score %v", hit.key, o.scores[i], o.documents[i-1].key, o.scores[i-1])}
+		}
+	}
+	return c.findMissingOwnDocument()
+}
+
+// findMissingOwnDocument reports an own document that ranks before the last hit, but is not a hit.
+func (c *comparer) findMissingOwnDocument() *mismatch {
+	o := c.observation
+	for ordinal := range c.model.dataset.Profile.OwnDocumentsPerCustomer {
+		key := source.NewKey(source.KindOwnDocument, o.query.Customer, ordinal, 0)
+		_, isHit := findItem(o.documents, key)
+		expected := c.resolve(key)
+		if isHit || expected.stamp.IsDelete() || len(c.model.uncertainWrites[key]) > 0 {
+			continue
+		}
+		document := c.summarizeDocument(key, expected.stamp)
+		isExcluded := o.query.HasPredicates && document.hasExcludedCategory || o.modelMask>>document.model&1 == 0
+		score := c.model.dataset.ComputeDot(c.queryVector, document.vector) / document.norm
+		if !isExcluded && (len(o.documents) < source.K || score > float64(o.scores[source.K-1])+scoreTolerance) {
+			return &mismatch{"P8", fmt.Sprintf("%v with score %v is missing from %d hits", key, score, len(o.documents))}
 		}
 	}
 	return nil

@@ -29,7 +29,7 @@ type storedEvent struct {
 }
 
 // snapshot is a naive server's state at one generation. It knows only the events, not keys or stamps.
-// Its keys are "features id group", "node id", "edge source target" and "document id".
+// Its keys are "features id group", "node id", "edge source target", "document id", "own owner id" and "vector id".
 type snapshot map[string]storedEvent
 
 func (s snapshot) apply(events []*genpinv1.Event, generation uint64) {
@@ -52,6 +52,12 @@ func (s snapshot) apply(events []*genpinv1.Event, generation uint64) {
 			s["document "+change.PutDocument.Id] = stored
 		case *genpinv1.Event_RetractDocument:
 			delete(s, "document "+change.RetractDocument.Id)
+		case *genpinv1.Event_PutOwnDocument:
+			s["own "+change.PutOwnDocument.OwnerId+" "+change.PutOwnDocument.Document.Id] = stored
+		case *genpinv1.Event_RetractOwnDocument:
+			delete(s, "own "+change.RetractOwnDocument.OwnerId+" "+change.RetractOwnDocument.Id)
+		case *genpinv1.Event_PutVector:
+			s["vector "+change.PutVector.Id] = stored
 		}
 	}
 }
@@ -97,17 +103,22 @@ func (s snapshot) search(query *genpinv1.DocumentQuery, steps []*genpinv1.WalkSt
 	for _, step := range steps {
 		walkNodes[step.Hop] = append(walkNodes[step.Hop], step.Target.Properties)
 	}
-	for _, stored := range s.scan("document ") {
-		put := stored.GetPutDocument()
+	for _, stored := range slices.Concat(s.scan("document "), s.scan("own "+query.OwnerId+" ")) {
+		put := cmp.Or(stored.GetPutDocument(), stored.GetPutOwnDocument().GetDocument())
+		vector := put.Vector
+		if query.VectorName != "" {
+			vector = s["vector "+put.Id].GetPutVector().Vector
+		}
 		isMatch := len(query.Filters) == 0 || slices.ContainsFunc(steps, func(step *genpinv1.WalkStep) bool {
 			return slices.Contains(put.Labels, "model="+step.Target.Properties.Fields["model"].GetStringValue())
 		})
 		var dot, queryNorm, documentNorm float64
-		for i := range put.Vector {
-			a, b := float64(query.Vector[i]), float64(put.Vector[i])
+		for i := range vector {
+			a, b := float64(query.Vector[i]), float64(vector[i])
 			dot, queryNorm, documentNorm = dot+a*b, queryNorm+a*a, documentNorm+b*b
 		}
 		document := &genpinv1.Document{Id: put.Id, WrittenGeneration: stored.generation, Score: float32(dot / math.Sqrt(queryNorm*documentNorm)), Labels: put.Labels}
+		document.OwnerId = stored.GetPutOwnDocument().GetOwnerId()
 		if !query.OmitText {
 			document.Text = put.Text
 		}

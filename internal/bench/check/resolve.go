@@ -49,7 +49,7 @@ func (c *comparer) resolveUncertainWrites(found version, expected expectation) e
 	if len(alternatives) == 0 {
 		return expected
 	}
-	c.hasUncertainWalk = c.hasUncertainWalk || key.Kind() != source.KindFeatures && key.Kind() != source.KindDocument
+	c.hasUncertainWalk = c.hasUncertainWalk || key.Kind() != source.KindFeatures && !key.IsDocument()
 	if isKnownPossible {
 		alternatives = append(alternatives, expected)
 	}
@@ -123,7 +123,7 @@ func (c *comparer) diagnose(expected expectation) *mismatch {
 		return &mismatch{"P2", message}
 	case isObserved && c.isAppliedTwice(observed):
 		return &mismatch{"P6", message + "; an earlier write was applied again"}
-	case expected.key.Kind() == source.KindDocument && expected.stamp.IsDelete():
+	case expected.key.IsDocument() && expected.stamp.IsDelete():
 		return &mismatch{"P8", message}
 	case c.observation.isReadBack:
 		return &mismatch{"P1", message}

@@ -40,7 +40,10 @@ func (c *Checker) checkSearches(observations []*observation) {
 	for i, o := range observations {
 		sample := &sampledSearch{observation: o, vector: make([]float64, dimension), lastScore: math.Inf(-1)}
 		fillUnitVector(sample.vector, comparer.scratchVector, dataset, o.query.Vector)
-		if len(o.documents) == source.K {
+		if len(o.documents) == source.K && o.documents[source.K-1].key.Kind() == source.KindOwnDocument {
+			// The model may have discarded its version. compareDocuments has checked the score.
+			sample.lastScore = float64(o.scores[source.K-1]) + scoreTolerance
+		} else if len(o.documents) == source.K {
 			comparer.observation, comparer.generation = o, o.generation
 			sample.lastKey = o.documents[source.K-1].key
 			last := make([]float64, dimension)

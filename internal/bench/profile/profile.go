@@ -25,6 +25,7 @@ var embeddedFiles embed.FS
 // Bounds that follow from the width of ids and stamps in package source.
 const (
 	maxCustomerCount     = 99_999_999
+	maxOwnDocumentCount  = 10
 	maxDocumentCount     = 79_999_999
 	maxDeviceCount       = 6000
 	maxTextBytes         = 1 << 19
@@ -54,10 +55,14 @@ type Profile struct {
 	LargeAccountRankStep    int `yaml:"large_account_rank_step"`
 	LargeAccountDeviceCount int `yaml:"large_account_device_count"`
 	DocumentCount           int `yaml:"document_count"`
-	Dimension               int `yaml:"dimension"`
-	TopicCount              int `yaml:"topic_count"`
-	MinTextBytes            int `yaml:"min_text_bytes"`
-	MaxTextBytes            int `yaml:"max_text_bytes"`
+	// OwnDocumentsPerCustomer is the number of ids of each customer's own documents. If it is not 0, every search has an owner.
+	OwnDocumentsPerCustomer int `yaml:"own_documents_per_customer"`
+	// VectorName, unless empty, makes the documents have a named vector instead of the default one.
+	VectorName   string `yaml:"vector_name"`
+	Dimension    int    `yaml:"dimension"`
+	TopicCount   int    `yaml:"topic_count"`
+	MinTextBytes int    `yaml:"min_text_bytes"`
+	MaxTextBytes int    `yaml:"max_text_bytes"`
 
 	// VectorSet is the path prefix of a real set, which Load reads into Vectors. The set determines Dimension and
 	// bounds DocumentCount. It is nil for synthetic topics.
@@ -253,6 +258,7 @@ func (p *Profile) validate() error {
 		checkRange("large_account_count", p.LargeAccountCount, 0, (p.CustomerCount-1)/max(p.LargeAccountRankStep, 1)),
 		checkRange("large_account_rank_step", p.LargeAccountRankStep, min(p.LargeAccountCount, 1), maxCustomerCount),
 		checkRange("large_account_device_count", p.LargeAccountDeviceCount, 4*min(p.LargeAccountCount, 1), maxDeviceCount),
+		checkRange("own_documents_per_customer", p.OwnDocumentsPerCustomer, 0, maxOwnDocumentCount),
 		checkRange("document_count", p.DocumentCount, 1, maxDocumentCount),
 		checkRange("dimension", p.Dimension, 2, 4096),
 		checkRange("topic_count", p.TopicCount, 1, 100_000),

@@ -149,6 +149,11 @@ type Document struct {
 	Vector VectorID
 }
 
+// getDocumentTopic returns the topic of the shared document with index, and of the own documents of that customer.
+func (d *Dataset) getDocumentTopic(index uint32) int {
+	return int(index) % d.vectors.documentTopicCount
+}
+
 // GetDocument returns the content of a document's version.
 func (d *Dataset) GetDocument(key Key, stamp Stamp) Document {
 	random := d.NewRandom(uint64(key), uint64(stamp))
@@ -156,7 +161,7 @@ func (d *Dataset) GetDocument(key Key, stamp Stamp) Document {
 	document := Document{
 		Text:   d.corpus[random.IntN(textOffsetCount):][:length],
 		Model:  random.IntN(ModelCount),
-		Vector: VectorID{Topic: int(key.Index()) % d.vectors.documentTopicCount},
+		Vector: VectorID{Topic: d.getDocumentTopic(key.Index())},
 	}
 	document.Labels = [2]string{categoryLabels[random.IntN(len(categoryLabels))], modelLabels[document.Model]}
 	// The initial load of a real set has its vectors unchanged.

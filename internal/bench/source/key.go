@@ -22,6 +22,8 @@ const (
 	KindContractEdge
 	KindDeviceEdge
 	KindDocument
+	// KindOwnDocument has the index of its owner, and an ordinal.
+	KindOwnDocument
 )
 
 // Edge types of the walk, and the label and node property that filters use.
@@ -32,7 +34,7 @@ const (
 )
 
 // Key names one independently versioned row: kind (8 bits), customer or document index (32),
-// feature group or contract (8), device (16).
+// feature group, contract or own document (8), device (16).
 type Key uint64
 
 // NewKey returns the key with the given coordinates. Unused coordinates are 0.
@@ -54,6 +56,17 @@ func (k Key) Device() int { return int(uint16(k)) }
 
 // IsEdge reports whether k names an edge.
 func (k Key) IsEdge() bool { return k.Kind() == KindContractEdge || k.Kind() == KindDeviceEdge }
+
+// IsDocument reports whether k names a shared or an own document.
+func (k Key) IsDocument() bool { return k.Kind() == KindDocument || k.Kind() == KindOwnDocument }
+
+// FormatOwnerID returns the id of the owner of an own document, and otherwise "".
+func (k Key) FormatOwnerID() string {
+	if k.Kind() != KindOwnDocument {
+		return ""
+	}
+	return NewKey(KindCustomer, k.Index(), 0, 0).FormatID()
+}
 
 const edgeKindOffset = Key(KindContractEdge-KindContract) << 56
 
@@ -83,11 +96,11 @@ func (k Key) HasID(id string) bool {
 	return isValid && parsed == k
 }
 
-var idPrefixes = [...]byte{KindFeatures: 'c', KindCustomer: 'c', KindContract: 'k', KindDevice: 'v', KindDocument: 'd'}
+var idPrefixes = [...]byte{KindFeatures: 'c', KindCustomer: 'c', KindContract: 'k', KindDevice: 'v', KindDocument: 'd', KindOwnDocument: 'o'}
 
 func (k Key) appendID(id []byte) []byte {
 	id = appendDigits(append(id, idPrefixes[k.Kind()]), k.Index(), 8)
-	if k.Kind() == KindContract || k.Kind() == KindDevice {
+	if k.Kind() == KindContract || k.Kind() == KindDevice || k.Kind() == KindOwnDocument {
 		id = appendDigits(append(id, '-'), uint32(k.Ordinal()), 1)
 	}
 	if k.Kind() == KindDevice {
@@ -111,9 +124,9 @@ func ParseID(kind Kind, id string) (key Key, isValid bool) {
 	case kind == KindDevice && len(id) == 16 && id[9] == '-' && id[11] == '-':
 		ordinal = parseDigits(id[10:11])
 		device = parseDigits(id[12:])
-	case kind == KindContract && len(id) == 11 && id[9] == '-':
+	case (kind == KindContract || kind == KindOwnDocument) && len(id) == 11 && id[9] == '-':
 		ordinal = parseDigits(id[10:])
-	case kind == KindDevice || kind == KindContract || len(id) != 9:
+	case kind == KindDevice || kind == KindContract || kind == KindOwnDocument || len(id) != 9:
 		return 0, false
 	}
 	index := parseDigits(id[1:9])
@@ -139,7 +152,7 @@ func (k Key) String() string {
 	switch {
 	case k.Kind() == KindFeatures:
 		return "features " + k.FormatID() + "/" + GetGroupName(k.Ordinal())
-	case k.Kind() == KindDocument:
+	case k.IsDocument():
 		return "document " + k.FormatID()
 	case k.IsEdge():
 		return "edge " + k.GetSource().FormatID() + "->" + k.GetTarget().FormatID()

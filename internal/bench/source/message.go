@@ -17,6 +17,10 @@ const (
 // BuildSchema returns the schema of the data set.
 func (d *Dataset) BuildSchema() *genpinv1.Schema {
 	schema := &genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: uint32(d.Profile.Dimension), Metric: genpinv1.Metric_METRIC_COSINE}}
+	if name := d.Profile.VectorName; name != "" {
+		schema.Vectors = []*genpinv1.VectorSchema{{Name: name, Dimension: schema.Documents.Dimension, Metric: schema.Documents.Metric}}
+		schema.Documents = nil
+	}
 	for index := range d.Profile.FeatureGroupCount {
 		group := &genpinv1.FeatureGroupSchema{Name: GetGroupName(index)}
 		for _, name := range listNames("feature", d.Profile.FeaturesPerGroup) {
@@ -32,16 +36,39 @@ func (d *Dataset) BuildSchema() *genpinv1.Schema {
 
 // BuildEvents returns the events that perform writes.
 func (d *Dataset) BuildEvents(writes []Write) []*genpinv1.Event {
-	events := make([]*genpinv1.Event, len(writes))
-	for i, write := range writes {
-		events[i] = &genpinv1.Event{}
-		if write.Stamp.IsDelete() {
-			setDelete(events[i], write.Key)
-		} else {
-			d.setPut(events[i], write.Key, write.Stamp)
+	events := make([]*genpinv1.Event, 0, len(writes))
+	for _, write := range writes {
+		event := &genpinv1.Event{}
+		events = append(events, event)
+		switch {
+		case write.Stamp.IsDelete():
+			setDelete(event, write.Key)
+		case write.Key.IsDocument():
+			events = append(events, d.setDocumentPut(event, write)...)
+		default:
+			d.setPut(event, write.Key, write.Stamp)
 		}
 	}
 	return events
+}
+
+// setDocumentPut returns the put of the document's named vector, if the profile has one.
+func (d *Dataset) setDocumentPut(event *genpinv1.Event, write Write) []*genpinv1.Event {
+	document := d.GetDocument(write.Key, write.Stamp)
+	put := &genpinv1.PutDocument{Id: write.Key.FormatID(), Text: document.Text, Labels: document.Labels[:]}
+	event.Change = &genpinv1.Event_PutDocument{PutDocument: put}
+	ownerID := write.Key.FormatOwnerID()
+	if ownerID != "" {
+		event.Change = &genpinv1.Event_PutOwnDocument{PutOwnDocument: &genpinv1.PutOwnDocument{OwnerId: ownerID, Document: put}}
+	}
+	if d.Profile.VectorName == "" {
+		put.Vector = d.buildVector(document.Vector)
+		return nil
+	}
+	return []*genpinv1.Event{{Change: &genpinv1.Event_PutVector{PutVector: &genpinv1.PutVector{
+		Id: put.Id, OwnerId: ownerID, Name: d.Profile.VectorName, Vector: d.buildVector(document.Vector),
+		ComputedFrom: &genpinv1.PutVector_Text{Text: put.Text},
+	}}}}
 }
 
 func getEdgeType(edge Key) string {
@@ -57,6 +84,9 @@ func setDelete(event *genpinv1.Event, key Key) {
 		event.Change = &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{EntityId: key.FormatID(), Group: GetGroupName(key.Ordinal())}}
 	case key.Kind() == KindDocument:
 		event.Change = &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: key.FormatID()}}
+	case key.Kind() == KindOwnDocument:
+		retraction := &genpinv1.RetractOwnDocument{OwnerId: key.FormatOwnerID(), Id: key.FormatID()}
+		event.Change = &genpinv1.Event_RetractOwnDocument{RetractOwnDocument: retraction}
 	case key.IsEdge():
 		event.Change = &genpinv1.Event_DeleteEdge{DeleteEdge: &genpinv1.DeleteEdge{
 			SourceId: key.GetSource().FormatID(), Type: getEdgeType(key), TargetId: key.GetTarget().FormatID(),
@@ -72,11 +102,6 @@ func (d *Dataset) setPut(event *genpinv1.Event, key Key, stamp Stamp) {
 		event.Change = &genpinv1.Event_PutFeatures{PutFeatures: &genpinv1.PutFeatures{
 			EntityId: key.FormatID(), Group: GetGroupName(key.Ordinal()),
 			PackedRow: d.AppendFeatureRow(make([]byte, 0, 3+4*d.Profile.FeaturesPerGroup), key, stamp),
-		}}
-	case key.Kind() == KindDocument:
-		document := d.GetDocument(key, stamp)
-		event.Change = &genpinv1.Event_PutDocument{PutDocument: &genpinv1.PutDocument{
-			Id: key.FormatID(), Text: document.Text, Labels: document.Labels[:], Vector: d.buildVector(document.Vector),
 		}}
 	case key.IsEdge():
 		event.Change = &genpinv1.Event_PutEdge{PutEdge: &genpinv1.PutEdge{
@@ -120,12 +145,19 @@ type Query struct {
 	SkippedStepCount int
 }
 
+// ownTopicShare of the queries are about the topic of their customer's own documents, if the profile has any.
+const ownTopicShare = 0.5
+
 // DrawQuery returns a query for all three stores, with a new vector.
 func (d *Dataset) DrawQuery(random *Random) Query {
-	return Query{
+	query := Query{
 		Customer: d.GetRankedCustomer(d.readRanks.drawRank(random)), HasFeatures: true, HasDocuments: true,
 		Vector: d.drawQueryVector(random),
 	}
+	if d.Profile.OwnDocumentsPerCustomer > 0 && random.Float64() < ownTopicShare {
+		query.Vector = VectorID{Topic: d.getDocumentTopic(query.Customer), Noise: random.Uint64()}
+	}
+	return query
 }
 
 var (
@@ -161,7 +193,10 @@ func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetC
 	if query.HasDocuments {
 		vector := slices.Grow(buffer.documents.Vector[:0], d.Profile.Dimension)[:d.Profile.Dimension]
 		d.FillVector(vector, query.Vector)
-		buffer.documents = genpinv1.DocumentQuery{Vector: vector, OmitText: query.OmitText}
+		buffer.documents = genpinv1.DocumentQuery{Vector: vector, OmitText: query.OmitText, VectorName: d.Profile.VectorName}
+		if d.Profile.OwnDocumentsPerCustomer > 0 {
+			buffer.documents.OwnerId = id
+		}
 		if query.HasPredicates {
 			buffer.documents.Predicate = documentPredicate
 		}

@@ -13,6 +13,8 @@ const (
 	featureDeleteShare = 0.05
 	// retractionShare keeps four fifths of the document ids in use.
 	retractionShare = 0.2
+	// ownDocumentShare of the transactions also write an own document, if the profile has any.
+	ownDocumentShare = 0.1
 
 	// BulkEdgesPerTransaction is the size of a transaction of BulkStream and of a backfill chunk.
 	BulkEdgesPerTransaction = 1000
@@ -75,6 +77,10 @@ func (d *Dataset) GenerateTransaction(writes []Write, stream int, sequence uint6
 	}
 	for range documentEventCount {
 		b.add(NewKey(KindDocument, uint32(b.random.IntN(d.GetDocumentIDCount())), 0, 0), b.random.Float64() < retractionShare)
+	}
+	if p.OwnDocumentsPerCustomer > 0 && b.random.Float64() < ownDocumentShare {
+		key := NewKey(KindOwnDocument, d.drawWrittenCustomer(&b.random), b.random.IntN(p.OwnDocumentsPerCustomer), 0)
+		b.add(key, b.random.Float64() < retractionShare)
 	}
 	return b.writes
 }
@@ -156,6 +162,9 @@ func (d *Dataset) AppendInitialCustomer(writes []Write, customer uint32) []Write
 		writes = append(writes, Write{Key: NewKey(KindFeatures, customer, group, 0)})
 	}
 	writes = append(writes, Write{Key: NewKey(KindCustomer, customer, 0, 0)})
+	for ordinal := range d.Profile.OwnDocumentsPerCustomer {
+		writes = append(writes, Write{Key: NewKey(KindOwnDocument, customer, ordinal, 0)})
+	}
 	appendLink := func(node Key) {
 		if !d.GetInitialStamp(node).IsDelete() {
 			writes = append(writes, Write{Key: node}, Write{Key: node.GetEdge()})

@@ -31,7 +31,7 @@ type boundItem struct {
 	idIndexes   [][]int // for each template
 	fields      []field // feature columns, properties or labels
 	textIndex   int     // -1 if there is none
-	vectorIndex int
+	vectorIndex int     // -1 if there is none; a row with NULL in it has no item
 	usedIndexes []int
 	// cells has one cell for each of groupColumns. Those of the fields hold the last row, and the others are missing.
 	groupColumns []*genpinv1.Column
@@ -61,7 +61,7 @@ type ColumnUse struct {
 	IDColumns, Columns []string
 	// UniqueColumns are those of IDColumns under which the item is stored. No two rows may agree in them.
 	UniqueColumns []string
-	// VectorColumn is empty unless the item is a document.
+	// VectorColumn is empty unless the item has a vector, without which it does not exist.
 	VectorColumn string
 }
 
@@ -70,7 +70,7 @@ type ColumnUse struct {
 func Bind(table *Table, columns []Column, onInvalid func(outcome string, cause error)) (*Binding, error) {
 	b := &Binding{Table: table, onInvalid: onInvalid, columns: columns}
 	for index := range table.items {
-		item := &boundItem{itemMapping: &table.items[index], textIndex: -1}
+		item := &boundItem{itemMapping: &table.items[index], textIndex: -1, vectorIndex: -1}
 		if err := b.bindItem(item); err != nil {
 			return nil, table.Errorf("%s: %w", item, err)
 		}
@@ -102,13 +102,16 @@ func (b *Binding) bindItem(item *boundItem) (err error) {
 		}
 		item.idIndexes = append(item.idIndexes, indexes)
 	}
-	if err := b.bindFields(item); err != nil || item.kind != documentKind {
+	if err := b.bindFields(item); err != nil {
 		return err
 	}
 	if item.document.Text != "" {
 		if item.textIndex, err = b.useColumn(item, item.document.Text); err != nil {
 			return err
 		}
+	}
+	if item.document.Vector == "" {
+		return nil
 	}
 	if item.vectorIndex, err = b.useColumn(item, item.document.Vector); err != nil {
 		return err
@@ -208,9 +211,7 @@ func (b *Binding) ListColumnUses() []ColumnUse {
 	for _, item := range b.items {
 		use := ColumnUse{Mapping: item.String(), IDColumns: listNames(slices.Concat(item.idIndexes...)), Columns: listNames(item.usedIndexes)}
 		use.UniqueColumns = listNames(slices.Concat(item.idIndexes[:item.countStoredTemplates()]...))
-		if item.kind == documentKind {
-			use.VectorColumn = item.document.Vector
-		}
+		use.VectorColumn = item.document.Vector
 		uses = append(uses, use)
 	}
 	return uses
@@ -221,20 +222,23 @@ func (b *Binding) ExtendSchema(current *genpinv1.Schema) (*genpinv1.Schema, erro
 	for _, item := range b.items {
 		addition := &genpinv1.Schema{}
 		var err error
-		switch item.kind {
-		case featureKind:
+		metric := metricByName[item.document.Metric]
+		switch {
+		case item.kind == featureKind:
 			addition.FeatureGroups = []*genpinv1.FeatureGroupSchema{{Name: item.name}}
 			addition.FeatureGroups[0].Columns, err = b.listFeatureColumns(item, schema.NewIndex(current).GetGroup(item.name))
-		case uniqueKeyKind:
+		case item.kind == uniqueKeyKind:
 			addition.UniqueKeys = []*genpinv1.UniqueKeySchema{{Name: item.name}}
-		case documentKind:
-			addition.Documents = &genpinv1.DocumentSchema{Dimension: b.getDimension(item), Metric: metricByName[item.document.Metric]}
+		case item.kind == vectorKind:
+			addition.Vectors = []*genpinv1.VectorSchema{{Name: item.name, Dimension: b.getDimension(item), Metric: metric}}
+		case item.vectorIndex >= 0:
+			addition.Documents = &genpinv1.DocumentSchema{Dimension: b.getDimension(item), Metric: metric}
 		}
 		if err == nil {
 			current, err = schema.Extend(current, addition)
 		}
-		if err != nil && item.kind == documentKind {
-			err = fmt.Errorf("column %q: %w; a cluster has one dimension and metric, so a change needs a new cluster", item.document.Vector, err)
+		if err != nil && item.vectorIndex >= 0 {
+			err = fmt.Errorf("column %q: %w; a vector keeps its dimension and metric, so map a change under vectors, with a new name", item.document.Vector, err)
 		}
 		if err != nil {
 			return nil, b.Table.Errorf("%s: %w", item, err)

@@ -3,6 +3,9 @@ package mapping
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,7 +19,7 @@ import (
 	"github.com/bilmora/genpin/row"
 )
 
-// itemKey is an item's id, or an edge's source and target. A row with a NULL in an id has no item.
+// itemKey is an item's id and optional owner, or an edge's source and target. A row with a NULL in an id has no item.
 type itemKey struct {
 	ids    [2]string
 	exists bool
@@ -81,7 +84,7 @@ func (b *Binding) GetKeyUse(columnIndex int) KeyUse {
 		switch {
 		case slices.Contains(slices.Concat(item.idIndexes...), columnIndex), b.OmitsInvalidValues() && slices.Contains(item.usedIndexes, columnIndex):
 			return ValueUse
-		case item.kind == documentKind && item.vectorIndex == columnIndex:
+		case item.vectorIndex == columnIndex:
 			use = NullnessUse
 		}
 	}
@@ -112,7 +115,7 @@ func (b *Binding) hasSavedItem(item *boundItem, key itemKey, oldRow []Value) boo
 	if !b.canBeSaved(key) {
 		return false
 	}
-	if item.kind == documentKind && oldRow[item.vectorIndex].State != Present {
+	if item.vectorIndex >= 0 && oldRow[item.vectorIndex].State != Present {
 		return oldRow[item.vectorIndex].State == Unavailable
 	}
 	if !b.OmitsInvalidValues() {
@@ -169,8 +172,11 @@ func (b *Binding) formatKey(item *boundItem, values []Value) itemKey {
 		return key
 	}
 	key.invalidErr = checkReservation(item.reservedKeys, Key{item.kind, item.name, key.ids}.GetStoredKey(), &item.templates[0])
-	if key.invalidErr != nil {
-		key.ids[item.countStoredTemplates()-1] = b.formatSurrogateID(item, values)
+	switch {
+	case key.invalidErr != nil && item.kind == edgeKind:
+		key.ids[1] = b.formatSurrogateID(item, values)
+	case key.invalidErr != nil:
+		key.ids[0] = b.formatSurrogateID(item, values)
 	}
 	return key
 }
@@ -188,13 +194,18 @@ func (m *boundItem) newDelete(key itemKey) *genpinv1.Event {
 		event.Change = &genpinv1.Event_DeleteKey{DeleteKey: &genpinv1.DeleteKey{Name: m.name, Value: id}}
 	case documentKind:
 		event.Change = &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: id}}
+		if ownerID := key.ids[1]; ownerID != "" {
+			event.Change = &genpinv1.Event_RetractOwnDocument{RetractOwnDocument: &genpinv1.RetractOwnDocument{OwnerId: ownerID, Id: id}}
+		}
+	case vectorKind:
+		event.Change = &genpinv1.Event_DeleteVector{DeleteVector: &genpinv1.DeleteVector{Id: id, OwnerId: key.ids[1], Name: m.name}}
 	}
 	return event
 }
 
 // newCheckedPut returns a put that the outbox accepts, or nil if the row has no item.
 func (b *Binding) newCheckedPut(item *boundItem, key itemKey, values []Value) (*genpinv1.Event, error) {
-	if item.kind == documentKind && values[item.vectorIndex].State == Null {
+	if item.vectorIndex >= 0 && values[item.vectorIndex].State == Null {
 		return nil, nil
 	}
 	if key.invalidErr != nil {
@@ -251,7 +262,7 @@ func (s rowSource) reportInvalid(column string, cause error) error {
 
 // dropVector reports whether the document is saved without its vector, for which reportInvalid has returned err.
 func (s rowSource) dropVector(err error) bool {
-	if err == nil || !s.isMarkable(err) {
+	if err == nil || s.item.kind != documentKind || !s.isMarkable(err) {
 		return false
 	}
 	s.onInvalid(OutcomeOmitted, s.Table.Errorf("%w; no search finds the document until its vector is corrected", err))
@@ -259,12 +270,18 @@ func (s rowSource) dropVector(err error) bool {
 }
 
 func isVectorRefusal(refusal *apierror.Error) bool {
-	return strings.HasPrefix(refusal.Metadata[apierror.KeyField], "put_document.vector")
+	return strings.HasPrefix(getRefusedField(refusal), "vector")
+}
+
+// getRefusedField returns the path of the refused field within its put.
+func getRefusedField(refusal *apierror.Error) string {
+	_, fieldPath, _ := strings.Cut(strings.TrimPrefix(refusal.Metadata[apierror.KeyField], "put_own_document."), ".")
+	return fieldPath
 }
 
 // explainRefusal returns the column for which the outbox would refuse the item, and whether the item can exist without it.
 func (s rowSource) explainRefusal(refusal *apierror.Error) (columnIndex int, isOptional bool, cause error) {
-	_, fieldPath, _ := strings.Cut(refusal.Metadata[apierror.KeyField], ".")
+	fieldPath := getRefusedField(refusal)
 	if isVectorRefusal(refusal) {
 		return s.item.vectorIndex, false, refusal
 	}
@@ -334,18 +351,69 @@ func (s rowSource) newPut() (*genpinv1.Event, error) {
 		event.Change = &genpinv1.Event_PutKey{PutKey: &genpinv1.PutKey{Name: s.item.name, Value: id, EntityId: s.key.ids[1]}}
 	case documentKind:
 		put := &genpinv1.PutDocument{Id: id}
-		err = s.visitValue(s.item.vectorIndex, func(text []byte) (err error) {
-			put.Vector, err = parseVector(text)
-			return err
-		})
-		isVectorDropped := s.isOmitted(s.item.vectorIndex) || s.dropVector(err)
-		if put.Vector == nil && !isVectorDropped {
-			return nil, err
+		if s.item.vectorIndex >= 0 {
+			put.Vector, err = s.getVector()
+			isVectorDropped := s.isOmitted(s.item.vectorIndex) || s.dropVector(err)
+			if put.Vector == nil && !isVectorDropped {
+				return nil, err
+			}
 		}
 		err = s.fillDocument(put)
 		event.Change = &genpinv1.Event_PutDocument{PutDocument: put}
+		if ownerID := s.key.ids[1]; ownerID != "" {
+			event.Change = &genpinv1.Event_PutOwnDocument{PutOwnDocument: &genpinv1.PutOwnDocument{OwnerId: ownerID, Document: put}}
+		}
+	case vectorKind:
+		return s.newPutVector()
 	}
 	return event, err
+}
+
+// getVector returns nil if the row's vector is invalid or omitted.
+func (s rowSource) getVector() (vector []float32, err error) {
+	err = s.visitValue(s.item.vectorIndex, func(text []byte) (err error) {
+		vector, err = parseVector(text)
+		return err
+	})
+	return vector, err
+}
+
+// newPutVector returns nil if the vector, or what it was computed from, is invalid.
+func (s rowSource) newPutVector() (*genpinv1.Event, error) {
+	vector, err := s.getVector()
+	if vector == nil || err != nil {
+		return nil, err
+	}
+	digest, err := computeTextDigest(s.values[s.item.textIndex], s.item.isTextDigest)
+	if err != nil {
+		return nil, s.reportInvalid(s.columns[s.item.textIndex].Name, err)
+	}
+	put := &genpinv1.PutVector{
+		Id: s.key.ids[0], OwnerId: s.key.ids[1], Name: s.item.name, Vector: vector,
+		ComputedFrom: &genpinv1.PutVector_TextSha256{TextSha256: hex.EncodeToString(digest)},
+	}
+	return &genpinv1.Event{Change: &genpinv1.Event_PutVector{PutVector: put}}, nil
+}
+
+// computeTextDigest returns the digest of value or, with isDigest, the one that it holds as a text or a bytea. As in a
+// document, a NULL text is empty.
+func computeTextDigest(value Value, isDigest bool) ([]byte, error) {
+	if value.State == Unavailable {
+		return nil, errUnavailable
+	}
+	var text []byte
+	if value.State == Present {
+		text = value.Text
+	}
+	if !isDigest {
+		digest := sha256.Sum256(text)
+		return digest[:], nil
+	}
+	digest, err := hex.AppendDecode(nil, bytes.TrimPrefix(text, []byte(`\x`)))
+	if err != nil || len(digest) != sha256.Size {
+		return nil, errors.New("expected a SHA-256 digest, as a bytea or as 64 hexadecimal digits")
+	}
+	return digest, nil
 }
 
 func (s rowSource) packFeatures() ([]byte, error) {

@@ -1,7 +1,7 @@
 // Package mapping reads a mapping file and converts the rows of source tables to events. It does no network I/O.
 //
 // Invariants:
-//   - An item (feature row, node, edge or document) is a function of one source row, and a put carries the whole item.
+//   - An item (feature row, node, edge, document or named vector) is a function of one source row, and a put carries the whole item.
 //   - Unless the table has on_invalid: omit, a row's keys depend only on its id columns and on whether a vector is NULL.
 //     An item with an invalid value is a mark under its own key, or under a surrogate id if the invalid value is in an id.
 //   - Errors and marks name the table, the column and the item's id, but no other value of the row.
@@ -50,6 +50,7 @@ type Table struct {
 	Edges     []edgeMapping     `yaml:"edges"`
 	Keys      []keyMapping      `yaml:"keys"`
 	Documents []documentMapping `yaml:"documents"`
+	Vectors   []vectorMapping   `yaml:"vectors"`
 	OnInvalid string            `yaml:"on_invalid"`
 
 	path  string
@@ -87,8 +88,20 @@ type keyMapping struct {
 	Entity template `yaml:"entity"`
 }
 
+type vectorMapping struct {
+	Name       string   `yaml:"name"`
+	ID         template `yaml:"id"`
+	Owner      template `yaml:"owner"`
+	Vector     string   `yaml:"vector"`
+	Text       string   `yaml:"text"`
+	TextSHA256 string   `yaml:"text_sha256"`
+	Dimension  uint32   `yaml:"dimension"`
+	Metric     string   `yaml:"metric"`
+}
+
 type documentMapping struct {
 	ID         template          `yaml:"id"`
+	Owner      template          `yaml:"owner"`
 	Text       string            `yaml:"text"`
 	Vector     string            `yaml:"vector"`
 	Labels     columnSelection   `yaml:"labels"`
@@ -108,17 +121,21 @@ const (
 	// uniqueKeyKind has two templates like an edge, but the second, the entity, is not part of the stored key.
 	uniqueKeyKind itemKind = "keys"
 	documentKind  itemKind = "documents"
+	vectorKind    itemKind = "vectors"
 )
 
 // itemMapping is the common form of the kinds of mapping.
 type itemMapping struct {
 	kind      itemKind
-	name      string     // the group or type
-	templates []template // the id, or an edge's source and target
+	name      string     // the group, type or vector
+	templates []template // the id and an optional owner, or an edge's source and target
 	selection columnSelection
 	rename    map[string]string
 	types     map[string]string
-	document  documentMapping
+	// document also has the columns, the dimension and the metric of a named vector.
+	document documentMapping
+	// isTextDigest is set if document.Text names a column with the digest of a text.
+	isTextDigest bool
 }
 
 var (
@@ -229,7 +246,7 @@ func findNullName(node *yaml.Node, key string) *yaml.Node {
 		isName := slices.Contains([]string{"columns", "properties", "labels", "rename", "types"}, key)
 		if node.Kind == yaml.MappingNode && index%2 == 1 {
 			childKey = node.Content[index-1].Value
-			isName = isName || slices.Contains([]string{"name", "table", "schema", "text", "vector"}, childKey)
+			isName = isName || slices.Contains([]string{"name", "table", "schema", "text", "text_sha256", "vector"}, childKey)
 		}
 		if isName && child.ShortTag() == "!!null" && child.Value != "" {
 			return child
@@ -266,12 +283,24 @@ func (t *Table) complete() error {
 		t.items = append(t.items, itemMapping{kind: uniqueKeyKind, name: m.Name, templates: []template{m.Value, m.Entity}})
 	}
 	for _, m := range t.Documents {
-		t.items = append(t.items, itemMapping{kind: documentKind, templates: []template{m.ID}, selection: m.Labels, rename: m.Rename, document: m})
+		t.items = append(t.items, itemMapping{
+			kind: documentKind, templates: listDocumentTemplates(m.ID, m.Owner), selection: m.Labels, rename: m.Rename, document: m,
+		})
+	}
+	for _, m := range t.Vectors {
+		if (m.Text == "") == (m.TextSHA256 == "") {
+			return errors.New("vectors: exactly one of text and text_sha256 must name a column, which says what the vector was computed from")
+		}
+		columns := documentMapping{Text: m.Text + m.TextSHA256, Vector: m.Vector, Dimension: m.Dimension, Metric: m.Metric}
+		t.items = append(t.items, itemMapping{
+			kind: vectorKind, name: m.Name, templates: listDocumentTemplates(m.ID, m.Owner), document: columns,
+			isTextDigest: m.TextSHA256 != "",
+		})
 	}
 	t.OnInvalid = cmp.Or(t.OnInvalid, policyMark)
 	switch {
 	case len(t.items) == 0:
-		return errors.New("expected at least one of features, nodes, edges, keys and documents")
+		return errors.New("expected at least one of features, nodes, edges, keys, documents and vectors")
 	case !slices.Contains([]string{policyMark, policyOmit, policyStop}, t.OnInvalid):
 		return fmt.Errorf("on_invalid %q must be mark, omit or stop", t.OnInvalid)
 	}
@@ -281,6 +310,13 @@ func (t *Table) complete() error {
 		}
 	}
 	return nil
+}
+
+func listDocumentTemplates(id, owner template) []template {
+	if owner.text == "" {
+		return []template{id}
+	}
+	return []template{id, owner}
 }
 
 func (m *itemMapping) check() error {
@@ -297,12 +333,17 @@ func (m *itemMapping) check() error {
 		nameKey = "name"
 		idKeys = []string{"value", "entity"}
 	case documentKind:
+		if m.document.Vector == "" && (m.document.Dimension != 0 || m.document.Metric != "") {
+			return errors.New("vector must name a column if dimension or metric is set")
+		}
+	case vectorKind:
+		nameKey = "name"
 		if m.document.Vector == "" {
 			return errors.New("vector must name a column")
 		}
-		if _, isKnown := metricByName[m.document.Metric]; !isKnown {
-			return fmt.Errorf("metric %q must be cosine or inner_product", m.document.Metric)
-		}
+	}
+	if _, isKnown := metricByName[m.document.Metric]; !isKnown {
+		return fmt.Errorf("metric %q must be cosine or inner_product", m.document.Metric)
 	}
 	if err := schema.CheckName(nameKey, m.name); err != nil && m.kind != documentKind {
 		return errors.New(err.Message)
@@ -362,6 +403,9 @@ func (t *Table) FormatDefinition() string {
 		// A mapping without them keeps the definition that checkpoints have recorded.
 		if properties := item.document.Properties; properties.isAll || len(properties.names) > 0 {
 			definition += fmt.Sprintf(" %t %q", properties.isAll, properties.names)
+		}
+		if item.isTextDigest {
+			definition += " sha256"
 		}
 		definitions = append(definitions, definition)
 	}

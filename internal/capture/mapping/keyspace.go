@@ -15,11 +15,11 @@ import (
 // KeySpace is the set of keys that one mapping can produce. Checkpoints store it as JSON.
 type KeySpace struct {
 	Kind itemKind `json:"kind"`
-	// Name is the feature group, node type or edge type.
+	// Name is the feature group, node type, edge type or vector.
 	Name string `json:"name,omitempty"`
 	// Prefix is the constant start of the id, or of an edge's source.
 	Prefix string `json:"prefix,omitempty"`
-	// Patterns are regular expressions for the id, or for an edge's source and target.
+	// Patterns are regular expressions for the id and an optional owner, or for an edge's source and target.
 	Patterns [2]string `json:"patterns"`
 }
 
@@ -138,7 +138,7 @@ func (k itemKind) getStore() genpinv1.Store {
 	switch k {
 	case featureKind:
 		return genpinv1.Store_STORE_FEATURE
-	case documentKind:
+	case documentKind, vectorKind:
 		return genpinv1.Store_STORE_DOCUMENT
 	}
 	return genpinv1.Store_STORE_GRAPH
@@ -146,7 +146,13 @@ func (k itemKind) getStore() genpinv1.Store {
 
 // CanOverlap is false only if no key is in both spaces.
 func (s KeySpace) CanOverlap(other KeySpace) bool {
-	return s.Kind == other.Kind && (s.Name == other.Name || s.Kind == nodeKind) && hasCommonPrefix(s.Prefix, other.Prefix)
+	isSameKind := s.Kind == other.Kind && s.Kind.isOwned(s.Patterns[1]) == other.Kind.isOwned(other.Patterns[1])
+	return isSameKind && (s.Name == other.Name || s.Kind == nodeKind) && hasCommonPrefix(s.Prefix, other.Prefix)
+}
+
+// isOwned reports whether a key of kind k with secondID, or with that pattern for it, belongs to an own document.
+func (k itemKind) isOwned(secondID string) bool {
+	return k.getStore() == genpinv1.Store_STORE_DOCUMENT && secondID != ""
 }
 
 // Key identifies an item.
@@ -177,8 +183,10 @@ func GetItemKey(store genpinv1.Store, item *genpinv1.Item) Key {
 	switch {
 	case store == genpinv1.Store_STORE_FEATURE:
 		return Key{featureKind, item.Group, ids}
+	case item.VectorName != "":
+		return Key{vectorKind, item.VectorName, [2]string{item.Id, item.OwnerId}}
 	case store == genpinv1.Store_STORE_DOCUMENT:
-		return Key{documentKind, "", ids}
+		return Key{documentKind, "", [2]string{item.Id, item.OwnerId}}
 	case item.KeyName != "":
 		return Key{uniqueKeyKind, item.KeyName, ids}
 	case item.EdgeType != "":
@@ -189,7 +197,7 @@ func GetItemKey(store genpinv1.Store, item *genpinv1.Item) Key {
 
 // newItem is the inverse of GetItemKey.
 func (k Key) newItem() *genpinv1.Item {
-	item := &genpinv1.Item{Id: k.ids[0], TargetId: k.ids[1]}
+	item := &genpinv1.Item{Id: k.ids[0]}
 	switch k.kind {
 	case featureKind:
 		item.Group = k.name
@@ -197,8 +205,13 @@ func (k Key) newItem() *genpinv1.Item {
 		item.NodeType = k.name
 	case edgeKind:
 		item.EdgeType = k.name
+		item.TargetId = k.ids[1]
 	case uniqueKeyKind:
 		item.KeyName = k.name
+		item.TargetId = k.ids[1]
+	case documentKind, vectorKind:
+		item.VectorName = k.name
+		item.OwnerId = k.ids[1]
 	}
 	return item
 }
@@ -214,6 +227,10 @@ func GetPutKey(event *genpinv1.Event) Key {
 		return Key{edgeKind, change.PutEdge.Type, [2]string{change.PutEdge.SourceId, change.PutEdge.TargetId}}
 	case *genpinv1.Event_PutKey:
 		return Key{uniqueKeyKind, change.PutKey.Name, [2]string{change.PutKey.Value}}
+	case *genpinv1.Event_PutOwnDocument:
+		return Key{documentKind, "", [2]string{change.PutOwnDocument.Document.Id, change.PutOwnDocument.OwnerId}}
+	case *genpinv1.Event_PutVector:
+		return Key{vectorKind, change.PutVector.Name, [2]string{change.PutVector.Id, change.PutVector.OwnerId}}
 	case *genpinv1.Event_MarkInvalid:
 		return GetItemKey(change.MarkInvalid.Store, change.MarkInvalid.Item).GetStoredKey()
 	}
@@ -241,6 +258,9 @@ func (k Key) String() string {
 	text := strings.TrimSpace(string(k.kind) + " " + k.name)
 	if k.kind == edgeKind {
 		return fmt.Sprintf("%s %q -> %q", text, k.ids[0], k.ids[1])
+	}
+	if k.kind.isOwned(k.ids[1]) {
+		return fmt.Sprintf("%s %q of owner %q", text, k.ids[0], k.ids[1])
 	}
 	return fmt.Sprintf("%s %q", text, k.ids[0])
 }
@@ -276,7 +296,8 @@ func (m *KeyMatcher) Contains(key Key) bool {
 	}
 	for index, space := range m.spaces {
 		patterns := m.patterns[index]
-		if space.Kind == key.kind && space.Name == key.name && patterns[0].MatchString(key.ids[0]) && patterns[1].MatchString(key.ids[1]) {
+		isSameKind := space.Kind == key.kind && space.Kind.isOwned(space.Patterns[1]) == key.kind.isOwned(key.ids[1])
+		if isSameKind && space.Name == key.name && patterns[0].MatchString(key.ids[0]) && patterns[1].MatchString(key.ids[1]) {
 			return true
 		}
 	}

@@ -19,7 +19,7 @@ func (f *File) GetWriteSet() *genpinv1.WriteSet {
 			writeSet.UniqueKeys = append(writeSet.UniqueKeys, key.Name)
 		}
 		writeSet.Nodes = writeSet.Nodes || len(table.Nodes) > 0
-		writeSet.Documents = writeSet.Documents || len(table.Documents) > 0
+		writeSet.Documents = writeSet.Documents || len(table.Documents) > 0 || len(table.Vectors) > 0
 	}
 	return sourcelag.NormalizeWriteSet(writeSet)
 }

@@ -37,6 +37,8 @@ const (
 	searchPart
 	bodyPart
 	keyPart
+	fetchPart
+	ownPart
 	partCount
 )
 
@@ -139,7 +141,7 @@ func (r *Read) startQueries() *apierror.Error {
 		}
 	}
 	if r.hasDocuments && len(r.collectors) == 0 && !r.hasEmptyFilter() {
-		r.startSearch()
+		return r.startDocuments()
 	}
 	return nil
 }
@@ -148,7 +150,7 @@ func (r *Read) startQueries() *apierror.Error {
 func (r *Read) estimateRequestWork() int {
 	const hitWorkBytes = 4 << 10
 	const filterValueWorkBytes = 1 << 10
-	workBytes := len(r.encoded) + int(r.documentQuery.K)*hitWorkBytes
+	workBytes := len(r.encoded) + (int(r.documentQuery.K)+len(r.documentQuery.Ids))*hitWorkBytes
 	workBytes += r.predicateSizes.GetValueCount() * filterValueWorkBytes
 	for _, filter := range r.documentQuery.Filters {
 		workBytes += len(filter.Values) * filterValueWorkBytes
@@ -192,6 +194,10 @@ func (r *Read) AddResult(query Query, result []byte) *apierror.Error {
 		return r.addKeyResult(int(query.index), decoded)
 	case bodyPart:
 		return r.addBody(int(query.index), decoded)
+	case fetchPart:
+		return r.addFetchedDocument(int(query.index), decoded)
+	case ownPart:
+		return r.addOwnRows(int(query.index), decoded)
 	}
 	return r.addWalkLookup(query, decoded)
 }

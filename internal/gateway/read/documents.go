@@ -22,6 +22,11 @@ const (
 	maxSharedOmittedBytes = 4 << 10
 )
 
+// errVectorNameIgnored is the error of a search whose replica has not applied the vector's name.
+var errVectorNameIgnored = apierror.New(apierror.CapabilityMissing,
+	"documents.vector_name needs the capability named_vectors, which a replica of the document store lacks").
+	With(apierror.KeyStore, "document").With(apierror.KeyField, "documents.vector_name")
+
 // documents is the state of a read's search.
 type documents struct {
 	// results holds the encoded results of the search, and resultEnds the end of each.
@@ -35,6 +40,12 @@ type documents struct {
 	bodyBytes int
 	// invalidCount is the sum of the results' invalid_document_count.
 	invalidCount uint64
+	// missingVectorCount is the sum of their missing_vector_count.
+	missingVectorCount uint64
+	// ownerID is the entity whose own documents the attempt reads, or empty.
+	ownerID string
+	// own is nil unless the read searches an owner's documents and has not ranked them yet.
+	own *ownDocuments
 	// uncachedBodies holds the bodies that must not enter the cache, such as those without their text.
 	uncachedBodies []byte
 }
@@ -65,12 +76,31 @@ func (d *documents) buildUncachedBody(entry *cache.Entry, stored []byte) []byte 
 	return d.uncachedBodies[start:]
 }
 
+// startDocuments begins the document part of the read, once the walks that it depends on have ended.
+func (r *Read) startDocuments() *apierror.Error {
+	if err := r.resolveOwner(); err != nil {
+		return err
+	}
+	if r.isFetch() {
+		r.startFetch()
+	} else {
+		r.startSearch()
+	}
+	return nil
+}
+
 func (r *Read) startSearch() {
 	query := &r.documentQuery
 	search := wire.AppendVarint(r.workspace.message[:0], storewire.SearchGeneration, r.Generation)
 	search = wire.AppendBytes(search, storewire.SearchVector, getVectorBytes(query.Vector))
 	search = wire.AppendVarint(search, storewire.SearchK, uint64(query.K))
 	search = r.appendPredicate(r.appendFilters(search))
+	if query.VectorName != "" {
+		search = wire.AppendBytes(search, storewire.SearchVectorName, query.VectorName)
+	}
+	if r.documents.ownerID != "" {
+		r.startOwnScans(search)
+	}
 	if query.OmitText {
 		// Labels are about as small as ids. Through the cache, every gateway would fetch the text of every write.
 		search = wire.AppendVarint(search, storewire.SearchPrefersLabels, 1)
@@ -113,6 +143,10 @@ func (r *Read) addSearchResult(result []byte) *apierror.Error {
 	if r.documentQuery.Predicate != nil && !storewire.HasAppliedPredicate(result) {
 		return errPredicateIgnored
 	}
+	if r.documentQuery.VectorName != "" && !storewire.HasAppliedVectorName(result) {
+		return errVectorNameIgnored
+	}
+	d.missingVectorCount += storewire.GetMissingVectorCount(result)
 	d.invalidCount += storewire.GetInvalidDocumentCount(result)
 	d.results = append(d.results, result...)
 	d.resultEnds = append(d.resultEnds, len(d.results))

@@ -166,6 +166,5 @@ func (r *Read) finishWalk(p part) *apierror.Error {
 	if err := r.chargeWork(labelBytes); err != nil {
 		return err
 	}
-	r.startSearch()
-	return nil
+	return r.startDocuments()
 }

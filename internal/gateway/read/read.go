@@ -129,7 +129,7 @@ func (f *Factory) Decode(encoded []byte, now, timeout time.Duration) *Read {
 // GetRetainedBytes estimates the memory that the read holds.
 func (r *Read) GetRetainedBytes() int {
 	// Decoded names and values take about as much again as their encoding.
-	return overheadBytes + 2*len(r.encoded) + r.getPayloadSize()
+	return overheadBytes + 2*len(r.encoded) + r.getPayloadSize() + r.documents.own.getByteCount()
 }
 
 // Release recycles the read.

@@ -196,6 +196,17 @@ func (r *request) checkDocumentQuery() *apierror.Error {
 	case len(query.Filters) > limits.MaxFilters:
 		return apierror.NewLimitExceeded("documents.filters", len(query.Filters), limits.MaxFilters, "filters")
 	}
+	if err := r.checkOwner(); err != nil {
+		return err
+	}
+	if r.isFetch() {
+		return r.checkFetch()
+	}
+	if query.VectorName != "" {
+		if err := schema.CheckName("documents.vector_name", query.VectorName); err != nil {
+			return err
+		}
+	}
 	query.K = cmp.Or(query.K, limits.DefaultK)
 	labelBytes := r.countPredicateBytes(nil)
 	for i, filter := range query.Filters {

@@ -42,18 +42,21 @@ func (r *Read) getPayloadSize() int {
 }
 
 // IsQuickToEncode reports whether Complete has nothing to do.
-func (r *Read) IsQuickToEncode() bool { return !r.needsFeatureRewrite() }
+func (r *Read) IsQuickToEncode() bool { return !r.needsFeatureRewrite() && r.documents.own == nil }
 
 // needsFeatureRewrite reports whether the response cannot have the stored rows as they are.
 func (r *Read) needsFeatureRewrite() bool {
 	return r.Err == nil && len(r.features) > 0 && (!r.featureQuery.Packed || r.hasDroppedValues)
 }
 
-// Complete rewrites the features of a read to which the schema has been applied, and may set Err. It returns about the size
-// of the response.
+// Complete rewrites the features, and ranks the own documents, of a read to which the schema has been applied. It may set
+// Err, and returns about the size of the response.
 func (r *Read) Complete() (size int) {
 	if r.needsFeatureRewrite() {
 		r.Err = cmp.Or(r.rewriteFeatures(), r.checkResponseSize())
+	}
+	if r.Err == nil && r.documents.own != nil {
+		r.Err = cmp.Or(r.rankOwnDocuments(), r.checkResponseSize())
 	}
 	if r.Err != nil {
 		return responseOverheadBytes
@@ -167,6 +170,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 	if r.hasPredicates() {
 		destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseHasAppliedPredicates, 1)
 	}
+	destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseMissingVectorCount, r.documents.missingVectorCount)
 	return wire.AppendVarint(destination, fieldnumber.GetContextResponseInvalidDocumentCount, r.documents.invalidCount)
 }
 

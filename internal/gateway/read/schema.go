@@ -104,15 +104,21 @@ func (r *request) checkAgainstSchema(index *schema.Index) *apierror.Error {
 			return err
 		}
 	}
-	if !r.hasDocuments {
+	if !r.hasDocuments || r.isFetch() {
 		return nil
 	}
-	for _, filter := range r.documentQuery.Filters {
+	query := &r.documentQuery
+	if query.VectorName != "" {
+		if _, err := index.GetVector("documents.vector_name", query.VectorName); err != nil {
+			return err
+		}
+	}
+	for _, filter := range query.Filters {
 		if err := index.CheckLabel("documents.filters.name", filter.Name); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(r.checkPredicateLabels(index), index.CheckVector("documents.vector", r.documentQuery.Vector))
+	return cmp.Or(r.checkPredicateLabels(index), index.CheckVector("documents.vector", query.VectorName, query.Vector))
 }
 
 // hasUnknownColumns reports whether the read must name a column that index lacks.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -23,11 +24,34 @@ type Rules struct {
 func (r Rules) checkSupport(store genpinv1.Store, event *genpinv1.Event) *apierror.Error {
 	switch change := event.Change.(type) {
 	case *genpinv1.Event_MarkInvalid:
-		return r.requireCapability(store, cluster.CapabilityInvalidItems, "mark_invalid", "mark_invalid")
+		item := change.MarkInvalid.Item
+		return cmp.Or(r.requireCapability(store, cluster.CapabilityInvalidItems, "mark_invalid", "mark_invalid"),
+			r.checkRowSupport("mark_invalid.item", item.OwnerId, item.VectorName))
 	case *genpinv1.Event_PutDocument:
 		return r.checkDocumentSupport(change.PutDocument)
+	case *genpinv1.Event_PutOwnDocument:
+		// A store does not interpret the value of an own document.
+		return r.checkRowSupport("put_own_document", change.PutOwnDocument.OwnerId, "")
+	case *genpinv1.Event_RetractOwnDocument:
+		return r.checkRowSupport("retract_own_document", change.RetractOwnDocument.OwnerId, "")
+	case *genpinv1.Event_PutVector:
+		return r.checkRowSupport("put_vector", change.PutVector.OwnerId, change.PutVector.Name)
+	case *genpinv1.Event_DeleteVector:
+		return r.checkRowSupport("delete_vector", change.DeleteVector.OwnerId, change.DeleteVector.Name)
 	}
 	return nil
+}
+
+// checkRowSupport returns an error for field unless the document store can hold a row with ownerID and vectorName.
+func (r Rules) checkRowSupport(field, ownerID, vectorName string) (err *apierror.Error) {
+	const store = genpinv1.Store_STORE_DOCUMENT
+	if ownerID != "" {
+		err = r.requireCapability(store, cluster.CapabilityOwnDocuments, field, field)
+	}
+	if vectorName != "" && err == nil {
+		err = r.requireCapability(store, cluster.CapabilityNamedVectors, field, field)
+	}
+	return err
 }
 
 func (r Rules) checkDocumentSupport(put *genpinv1.PutDocument) *apierror.Error {

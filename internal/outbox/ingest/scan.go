@@ -79,17 +79,39 @@ func scanEvent(event []byte) (err *apierror.Error) {
 		case fieldnumber.EventPutEdge:
 			err = scanStructField(fields.Bytes, fieldnumber.PutEdgeProperties, "put_edge.properties", limits.MaxValueBytes)
 		case fieldnumber.EventPutDocument:
-			labelCount += countFields(fields.Bytes, fieldnumber.PutDocumentLabels)
-			err = scanStructField(fields.Bytes, fieldnumber.PutDocumentProperties, "put_document.properties", limits.MaxValueBytes)
+			if err = scanDocument(fields.Bytes, &labelCount); err != nil {
+				err = err.WithFieldPrefix("put_document.")
+			}
+		case fieldnumber.EventPutOwnDocument:
+			err = scanOwnDocument(fields.Bytes, &labelCount)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	if labelCount > limits.MaxLabelsPerDocument {
-		return apierror.NewLimitExceeded("put_document.labels", labelCount, limits.MaxLabelsPerDocument, "labels")
-	}
 	return checkEnd(&fields, "change")
+}
+
+// scanDocument scans a PutDocument. labelCount accumulates, because the decoder merges repeated occurrences of one.
+func scanDocument(document []byte, labelCount *int) *apierror.Error {
+	*labelCount += countFields(document, fieldnumber.PutDocumentLabels)
+	if *labelCount > limits.MaxLabelsPerDocument {
+		return apierror.NewLimitExceeded("labels", *labelCount, limits.MaxLabelsPerDocument, "labels")
+	}
+	return scanStructField(document, fieldnumber.PutDocumentProperties, "properties", limits.MaxValueBytes)
+}
+
+func scanOwnDocument(put []byte, labelCount *int) *apierror.Error {
+	fields := wire.Reader{Rest: put}
+	for fields.Next() {
+		if fields.Number != fieldnumber.PutOwnDocumentDocument {
+			continue
+		}
+		if err := scanDocument(fields.Bytes, labelCount); err != nil {
+			return err.WithFieldPrefix("put_own_document.document.")
+		}
+	}
+	return checkEnd(&fields, "put_own_document")
 }
 
 func countFields(message []byte, number protowire.Number) (count int) {

@@ -36,7 +36,7 @@ func measureOpenLoop(b *testing.B, documentCount, rate int, draw vectortest.Dist
 	random := rand.New(rand.NewPCG(1, 1))
 	store := NewIndex(Options{}).NewStore(mvcc.NewMemoryEngine())
 	defer store.Close()
-	require.NoError(b, store.SetSchema(&genpinv1.DocumentSchema{Dimension: uint32(len(draw(random))), Metric: genpinv1.Metric_METRIC_COSINE}))
+	require.NoError(b, store.SetSchema(&genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: uint32(len(draw(random))), Metric: genpinv1.Metric_METRIC_COSINE}}))
 	drawPut := func(index uint64) mvcc.Mutation {
 		return mvcc.Mutation{Key: fmt.Append(nil, index), Value: encodeDocument(&genpinv1.StoredDocument{Text: strings.Repeat("x", 250), Vector: draw(random)})}
 	}

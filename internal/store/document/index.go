@@ -1,6 +1,7 @@
 package document
 
 import (
+	"maps"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -22,17 +23,23 @@ type Index struct {
 	options Options
 
 	mutex sync.Mutex
-	// spaces has more than one element only while stores of different histories coexist.
-	spaces map[vector.Options]*vectorSpace
-	// newestSpace is the element of spaces that a Store joined last, or nil.
-	newestSpace atomic.Pointer[vectorSpace]
+	// spaces has several elements for one name only while stores of different histories coexist.
+	spaces map[spaceKey]*vectorSpace
+	// newestSpaces has, for each name, the element of spaces that a Store joined last. The map is immutable.
+	newestSpaces atomic.Pointer[map[string]*vectorSpace]
 }
 
-// vectorSpace holds and searches the vectors of all stores with one dimension and metric.
+// spaceKey identifies a vector of the schema. name is empty for the default vector.
+type spaceKey struct {
+	name    string
+	options vector.Options
+}
+
+// vectorSpace holds and searches the vectors of all stores that have its spaceKey.
 type vectorSpace struct {
-	records   *vector.RecordStore
-	searcher  vector.Searcher
-	options   vector.Options
+	records  *vector.RecordStore
+	searcher vector.Searcher
+	spaceKey
 	scheduler *scheduler
 	// storeCount is guarded by Index.mutex.
 	storeCount int
@@ -43,34 +50,43 @@ func NewIndex(options Options) *Index {
 	if options.CoreCount < 1 {
 		options.CoreCount = runtime.GOMAXPROCS(0)
 	}
-	return &Index{options: options, spaces: map[vector.Options]*vectorSpace{}}
+	x := &Index{options: options, spaces: map[spaceKey]*vectorSpace{}}
+	x.newestSpaces.Store(&map[string]*vectorSpace{})
+	return x
 }
 
-func (x *Index) acquireSpace(options vector.Options) (*vectorSpace, error) {
+func (x *Index) acquireSpace(key spaceKey) (*vectorSpace, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	space := x.spaces[options]
+	space := x.spaces[key]
 	if space == nil {
-		records, err := vector.NewRecordStore(options)
+		records, err := vector.NewRecordStore(key.options)
 		if err != nil {
 			return nil, err
 		}
-		space = &vectorSpace{records: records, searcher: vector.NewIndex(records), options: options}
+		space = &vectorSpace{records: records, searcher: vector.NewIndex(records), spaceKey: key}
 		space.scheduler = newScheduler(x.options.CoreCount, space.searcher)
-		x.spaces[options] = space
+		x.spaces[key] = space
 	}
 	space.storeCount++
-	x.newestSpace.Store(space)
+	newestSpaces := maps.Clone(*x.newestSpaces.Load())
+	newestSpaces[key.name] = space
+	x.newestSpaces.Store(&newestSpaces)
 	return space, nil
 }
 
-func (x *Index) releaseSpace(space *vectorSpace) {
+// closeRows closes rows, and its space if no other Store uses that.
+func (x *Index) closeRows(rows *storeRows) {
+	rows.Close()
+	space := rows.space
 	x.mutex.Lock()
 	space.storeCount--
 	isUnused := space.storeCount == 0
 	if isUnused {
-		delete(x.spaces, space.options)
-		x.newestSpace.CompareAndSwap(space, nil)
+		delete(x.spaces, space.spaceKey)
+		newestSpaces := maps.Clone(*x.newestSpaces.Load())
+		maps.DeleteFunc(newestSpaces, func(_ string, newest *vectorSpace) bool { return newest == space })
+		x.newestSpaces.Store(&newestSpaces)
 	}
 	x.mutex.Unlock()
 	if isUnused {

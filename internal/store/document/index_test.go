@@ -19,7 +19,7 @@ import (
 func openStore(t testing.TB, index *Index, schema *genpinv1.DocumentSchema) *Store {
 	store := index.NewStore(mvcc.NewMemoryEngine())
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
-	require.NoError(t, store.SetSchema(schema))
+	require.NoError(t, store.SetSchema(&genpinv1.Schema{Documents: schema}))
 	return store
 }
 

@@ -38,7 +38,7 @@ func measureReplica(b *testing.B, documentCount, writeRate int, draw vectortest.
 	random := rand.New(rand.NewPCG(1, 1))
 	store := NewIndex(Options{CoreCount: 1}).NewStore(mvcc.NewMemoryEngine())
 	defer store.Close()
-	require.NoError(b, store.SetSchema(&genpinv1.DocumentSchema{Dimension: uint32(len(draw(random))), Metric: genpinv1.Metric_METRIC_COSINE}))
+	require.NoError(b, store.SetSchema(&genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: uint32(len(draw(random))), Metric: genpinv1.Metric_METRIC_COSINE}}))
 	drawLabel := func() string { return fmt.Sprint("model=", random.IntN(labelCount)) }
 	drawPut := func(index int) mvcc.Mutation {
 		document := &genpinv1.StoredDocument{Labels: []string{drawLabel()}, Text: strings.Repeat("x", 250), Vector: draw(random)}

@@ -1,8 +1,10 @@
 package document
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -48,6 +50,8 @@ type Result struct {
 	Hits []*genpinv1.SearchHit
 	// InvalidDocumentCount is the number of marks in the query's stores at its generation.
 	InvalidDocumentCount uint64
+	// MissingVectorCount is the number of their other shared documents that the query's vector does not cover.
+	MissingVectorCount uint64
 	// Err is mvcc.ErrBelowFloor or mvcc.ErrClosed, wraps ErrInvalidQuery, is an
 	// *apierror.Error for values above the response limit, or comes from an inner engine.
 	Err error
@@ -114,11 +118,13 @@ func isHeavyRequest(request *genpinv1.SearchQuery) bool {
 
 // IsQuick reports whether a Search of requests is expected to be so short that other work may wait for it.
 func (x *Index) IsQuick(requests []*genpinv1.SearchQuery) bool {
-	space := x.newestSpace.Load()
-	if space == nil || x.options.KeepsBodiesInEngine || slices.ContainsFunc(requests, isHeavyRequest) {
+	if len(requests) == 0 || x.options.KeepsBodiesInEngine {
 		return false
 	}
-	return space.scheduler.isQuick(len(requests))
+	name := requests[0].VectorName
+	space := (*x.newestSpaces.Load())[name]
+	isSlow := func(request *genpinv1.SearchQuery) bool { return request.VectorName != name || isHeavyRequest(request) }
+	return space != nil && !slices.ContainsFunc(requests, isSlow) && space.scheduler.isQuick(len(requests))
 }
 
 // Search returns one result per query. The generation of a query must be completely applied in each
@@ -137,9 +143,13 @@ func (x *Index) Search(queries []Query) []Result {
 		searches = append(searches, search)
 	}
 	for len(searches) > 0 {
+		// The searches of the first one's space move to the front, so that they share a pass.
 		count := 1
-		for count < len(searches) && searches[count].space == searches[0].space {
-			count++
+		for next := 1; next < len(searches); next++ {
+			if searches[next].space == searches[0].space {
+				searches[count], searches[next] = searches[next], searches[count]
+				count++
+			}
 		}
 		x.runSearches(searches[:count])
 		searches = searches[count:]
@@ -157,7 +167,9 @@ func (x *Index) runSearches(searches []*pendingSearch) {
 			Generation: request.Generation, Vector: request.Vector, K: int(request.K),
 			Filters: search.filters, Predicate: search.program, Shards: search.shards, Buffer: &search.found,
 		}
-		if !x.options.KeepsBodiesInEngine {
+		if request.VectorName != "" {
+			queries[i].Payloads = vector.PayloadRule{RemainingBytes: math.MaxInt}
+		} else if !x.options.KeepsBodiesInEngine {
 			queries[i].Payloads = buildValueRule(request)
 		}
 		isHeavy = isHeavy || isHeavyRequest(request)
@@ -202,13 +214,14 @@ func (p *pendingSearch) begin(query Query, result *Result) {
 		p.program = program
 	}
 	for _, store := range query.Stores {
-		// The count is read first, so that the check of the floor validates it.
-		result.InvalidDocumentCount += uint64(store.marks.getCount(request.Generation))
-		if err := store.checkReadable(request.Generation); err != nil {
+		// The counts are read first, so that the check of the floor validates them.
+		rows, missingCount, err := store.findRows(request.VectorName, request.Generation)
+		result.MissingVectorCount += uint64(missingCount)
+		result.InvalidDocumentCount += uint64(store.documentCounts[markedDocument].getCount(request.Generation))
+		if err = cmp.Or(store.checkReadable(request.Generation), err); err != nil {
 			*result = Result{Err: err, FailedStore: store}
 			return
 		}
-		rows := store.rows.Load()
 		if rows == nil {
 			continue
 		}
@@ -237,7 +250,11 @@ func (p *pendingSearch) finish(found vector.Result, keepsBodiesInEngine bool) {
 		return
 	}
 	valueRule := found.Payloads
-	if keepsBodiesInEngine {
+	isNamed := p.request.VectorName != ""
+	if isNamed {
+		decodeNamedHits(found.Hits)
+	}
+	if keepsBodiesInEngine || isNamed {
 		valueRule = buildValueRule(p.request)
 		result.FailedStore, result.Err = p.readBodies(found.Hits, &valueRule)
 		if result.Err != nil {
@@ -270,7 +287,7 @@ func removeText(body []byte) []byte {
 	return wire.AppendHeader(labels, storewire.DocumentText, 0)
 }
 
-// readBodies sets the Payload of the hits that rule selects from the inner engines.
+// readBodies sets the Payload of the hits that rule selects from their stores.
 func (p *pendingSearch) readBodies(hits []vector.Hit, rule *vector.PayloadRule) (failedStore *Store, err error) {
 	p.engineValues = p.engineValues[:0]
 	for i := range hits {
@@ -279,14 +296,14 @@ func (p *pendingSearch) readBodies(hits []vector.Hit, rule *vector.PayloadRule) 
 			continue
 		}
 		store := p.stores[hit.ShardIndex]
-		extended, versionGeneration, err := store.Engine.Get(hit.ID, nil, p.request.Generation, p.engineValues)
+		extended, versionGeneration, err := store.getBody(hit.ID, p.request.Generation, p.engineValues)
 		if err != nil {
 			return store, err
 		}
 		if versionGeneration != hit.Created {
 			return store, fmt.Errorf("document: at generation %d the index has version %d and the engine version %d", p.request.Generation, hit.Created, versionGeneration)
 		}
-		_, body := splitInnerValue(extended[len(p.engineValues):])
+		body := extended[len(p.engineValues):]
 		p.engineValues = extended
 		if rule.Take(hit.Created, len(body)) && len(body) > 0 {
 			hit.Payload = slices.Clip(body)

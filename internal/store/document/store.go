@@ -1,12 +1,14 @@
-// Package document holds the document shards of a host. Each is a Store, an mvcc.Engine of encoded
-// StoredDocument values, and one Index searches any set of them.
+// Package document holds the document shards of a host. Each is a Store, an mvcc.Engine of the rows that
+// storewire.DocumentRow describes, and one Index searches any set of them.
 //
 // Invariants:
-//   - A value is held once, in a vector.Shard. The inner engine holds its vector.RecordID
-//     (and, with Options.KeepsBodiesInEngine, the fields before the vector). Reads and
+//   - A shared document with a default vector is held once, in a vector.Shard. The inner engine holds its
+//     vector.RecordID (and, with Options.KeepsBodiesInEngine, the fields before the vector). Reads and
 //     exports restore the whole value, so nothing outside this package sees a vector.RecordID.
-//   - Every put with a vector has a row in the index with the same lifetime. A document without a vector, and the
-//     mark of an invalid one, are held by the inner engine alone, so no search can return them.
+//   - Every such put has a row in the default vector's index with the same lifetime. A document without that vector,
+//     and the mark of an invalid one, are held by the inner engine alone, so no search of it can return them.
+//   - The inner engine holds every other row as it is. The index of a named vector is derived from those rows
+//     (named_vector.go). The rows of an owner are in no index.
 //   - The vector.Shard's floor passes neither the inner engine's nor that of an open export.
 package document
 
@@ -19,8 +21,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/vector"
 )
 
@@ -32,24 +34,32 @@ const (
 	maxGenerationDelay = 50 * time.Millisecond
 )
 
-// Store implements mvcc.Engine. Its keys are document ids, and its subkeys are empty.
+// Store implements mvcc.Engine.
 type Store struct {
 	// Engine is the inner engine. The backfill methods are used unchanged.
 	mvcc.Engine
 	index *Index
-	// rows is nil until SetSchema.
-	rows  atomic.Pointer[storeRows]
-	marks markHistory
+	// rows is the index of the default vector. It is nil until the schema has one.
+	rows atomic.Pointer[storeRows]
+	// namedVectors has those that a readable generation can search. The map is immutable.
+	namedVectors atomic.Pointer[map[string]*namedVector]
+	// documentCounts has the number of shared documents of each kind but absentDocument.
+	documentCounts [documentKindCount]countHistory
+	// ownMarkCount is the number of own documents whose newest version is a mark.
+	ownMarkCount atomic.Int64
 
 	// mutex guards the following fields and orders the changes of the floor of rows.
 	mutex     sync.Mutex
 	floor     atomic.Uint64
 	exporters map[*exporter]struct{}
 	isClosed  atomic.Bool
+	// vectorEnds has the end_generation of each dropped vector, the default one included. The map is immutable.
+	vectorEnds map[string]uint64
 
 	// The remaining fields belong to the writer.
 	parser      valueParser
 	innerValue  []byte
+	matcher     vectorMatcher
 	importState importState
 	// generationDelay is the time for which the backfill mutations of pacedGeneration have been delayed.
 	pacedGeneration uint64
@@ -66,49 +76,14 @@ var _ mvcc.Engine = (*Store)(nil)
 
 // NewStore returns an empty shard. It takes ownership of inner, which must be empty.
 func (x *Index) NewStore(inner mvcc.Engine) *Store {
-	return &Store{Engine: inner, index: x, exporters: map[*exporter]struct{}{}}
+	s := &Store{Engine: inner, index: x, exporters: map[*exporter]struct{}{}}
+	s.namedVectors.Store(&map[string]*namedVector{})
+	return s
 }
 
-// SetSchema fixes the dimension and the metric. It must precede the first put with a vector, applied
-// or imported. A nil or repeated schema changes nothing; a different one is an error.
-func (s *Store) SetSchema(schema *genpinv1.DocumentSchema) error {
-	if schema == nil {
-		return nil
-	}
-	options := vector.Options{Dimension: int(schema.Dimension)}
-	switch schema.Metric {
-	case genpinv1.Metric_METRIC_COSINE:
-		options.Metric = vector.Cosine
-	case genpinv1.Metric_METRIC_INNER_PRODUCT:
-		options.Metric = vector.InnerProduct
-	default:
-		return fmt.Errorf("document schema: metric %v is not supported", schema.Metric)
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isClosed.Load() {
-		return mvcc.ErrClosed
-	}
-	if current := s.rows.Load(); current != nil {
-		if current.space.options != options {
-			return fmt.Errorf("document schema: dimension %d and metric %v differ from the earlier schema", schema.Dimension, schema.Metric)
-		}
-		return nil
-	}
-	space, err := s.index.acquireSpace(options)
-	if err != nil {
-		return fmt.Errorf("document schema: %w", err)
-	}
-	s.rows.Store(&storeRows{space.records.NewShard(), space})
-	return nil
-}
-
-// insertRow adds the row of a put to the index, and replaces the mutation's value by
+// insertRow adds the put of a shared document to the default vector's index, and replaces the mutation's value by
 // the inner one, which is valid until the next call. It returns noRecord unless the mutation has a vector.
 func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.RecordID, error) {
-	if len(mutation.Subkey) > 0 {
-		return 0, fmt.Errorf("document: subkey has %d bytes, expected none", len(mutation.Subkey))
-	}
 	if mutation.Delete {
 		mutation.Value = nil
 		return noRecord, nil
@@ -143,37 +118,78 @@ func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.Re
 }
 
 // paceInsert slows a bulk writer while searches have to scan many unmerged rows. It returns the delay.
-func (s *Store) paceInsert() time.Duration {
+func (s *Store) paceInsert(mutation *mvcc.Mutation) time.Duration {
 	rows := s.rows.Load()
-	if rows == nil {
+	if named := s.findNamedVector(mutation.Subkey); named != nil {
+		rows = &named.storeRows
+	}
+	if rows == nil || storewire.IsOwnerKey(mutation.Key) {
 		return 0
 	}
 	return rows.space.searcher.PaceBulkInsert()
 }
 
-func (s *Store) paceBackfill(generation uint64) {
+func (s *Store) paceBackfill(generation uint64, mutation *mvcc.Mutation) {
 	if generation != s.pacedGeneration {
 		s.pacedGeneration = generation
 		s.generationDelay = 0
 	}
 	if s.generationDelay < maxGenerationDelay {
-		s.generationDelay += s.paceInsert()
+		s.generationDelay += s.paceInsert(mutation)
 	}
 }
 
 // Apply implements mvcc.Engine.
 func (s *Store) Apply(generation uint64, mutation mvcc.Mutation) (bool, error) {
 	if mutation.Backfill {
-		s.paceBackfill(generation)
+		s.paceBackfill(generation, &mutation)
 	}
-	previous, previousGeneration, err := s.Engine.Get(mutation.Key, nil, generation, s.innerValue[:0])
+	previous, _, err := s.Engine.Get(mutation.Key, mutation.Subkey, generation, s.innerValue[:0])
 	if err != nil {
 		return false, err
 	}
 	s.innerValue = previous
-	previousMarkCount := countMarks(previous)
+	if isSharedDocument(mutation.Key, mutation.Subkey) {
+		return s.applySharedDocument(generation, mutation, previous)
+	}
+	if !storewire.IsOwnerKey(mutation.Key) && len(storewire.GetVectorName(mutation.Subkey)) == 0 {
+		return false, fmt.Errorf("document: subkey %q of a shared document names no vector", mutation.Subkey)
+	}
+	return s.applyOtherRow(generation, mutation, previous)
+}
+
+// applyOtherRow is Apply for a named vector or an own document, whose value before the mutation is previous.
+func (s *Store) applyOtherRow(generation uint64, mutation mvcc.Mutation, previous []byte) (bool, error) {
+	applied, err := s.Engine.Apply(generation, mutation)
+	if !applied || err != nil {
+		return applied, err
+	}
+	if storewire.IsMark(previous) {
+		s.addMarkCount(mutation.Subkey, -1)
+	}
+	if !mutation.Delete && storewire.IsMark(mutation.Value) {
+		s.addMarkCount(mutation.Subkey, 1)
+	}
+	if named := s.findNamedVector(mutation.Subkey); named != nil && !storewire.IsOwnerKey(mutation.Key) {
+		err = s.updateNamedRow(named, mutation.Key, generation)
+	}
+	return true, err
+}
+
+// addMarkCount records a change of the number of marks among the rows that are not shared documents.
+func (s *Store) addMarkCount(subkey []byte, change int64) {
+	if len(storewire.GetVectorName(subkey)) == 0 {
+		s.ownMarkCount.Add(change)
+	} else if named := s.findNamedVector(subkey); named != nil {
+		named.markCount.Add(change)
+	}
+}
+
+// applySharedDocument is Apply for a shared document, whose inner value before the mutation is previous.
+func (s *Store) applySharedDocument(generation uint64, mutation mvcc.Mutation, previous []byte) (bool, error) {
+	previousKind := classifyDocument(previous)
 	previousRecord := noRecord
-	if previousGeneration != 0 {
+	if previousKind != absentDocument {
 		previousRecord, _ = splitInnerValue(previous)
 	}
 	record, err := s.insertRow(generation, &mutation)
@@ -186,8 +202,22 @@ func (s *Store) Apply(generation uint64, mutation mvcc.Mutation) (bool, error) {
 		return applied, err
 	}
 	s.deleteRow(previousRecord, generation)
-	s.marks.addChange(generation, countMarks(mutation.Value)-previousMarkCount)
+	if kind := classifyDocument(mutation.Value); kind != previousKind {
+		s.addDocumentCount(previousKind, generation, -1)
+		s.addDocumentCount(kind, generation, 1)
+	}
+	for _, named := range *s.namedVectors.Load() {
+		if err := s.updateNamedRow(named, mutation.Key, generation); err != nil {
+			return true, err
+		}
+	}
 	return true, nil
+}
+
+func (s *Store) addDocumentCount(kind documentKind, generation uint64, change int64) {
+	if kind != absentDocument {
+		s.documentCounts[kind].addChange(generation, change)
+	}
 }
 
 // deleteRow ends the lifetime of record's row at generation. It does nothing for noRecord.
@@ -211,7 +241,10 @@ func (s *Store) raiseFloor(floor uint64) {
 	defer s.mutex.Unlock()
 	floor = max(floor, s.floor.Load())
 	s.floor.Store(floor)
-	s.marks.raiseFloor(floor)
+	for kind := range s.documentCounts {
+		s.documentCounts[kind].raiseFloor(floor)
+	}
+	s.collectNamedVectorsLocked(floor)
 	for open := range s.exporters {
 		floor = min(floor, open.floor)
 	}
@@ -223,7 +256,7 @@ func (s *Store) raiseFloor(floor uint64) {
 // Get implements mvcc.Reader.
 func (s *Store) Get(key, subkey []byte, generation uint64, buffer []byte) ([]byte, uint64, error) {
 	extended, versionGeneration, err := s.Engine.Get(key, subkey, generation, buffer)
-	if err != nil || versionGeneration == 0 {
+	if err != nil || versionGeneration == 0 || !isSharedDocument(key, subkey) {
 		return extended, versionGeneration, err
 	}
 	if extended, err = s.appendWholeValue(extended[:len(buffer)], extended[len(buffer):], generation); err != nil {
@@ -246,25 +279,46 @@ func (s *Store) appendWholeValue(buffer, innerValue []byte, generation uint64) (
 	return buffer, translateError(err)
 }
 
-// Scan implements mvcc.Reader. It returns one row at most.
+// getBody is Get for a shared document without its default vector.
+func (s *Store) getBody(id []byte, generation uint64, buffer []byte) ([]byte, uint64, error) {
+	extended, versionGeneration, err := s.Engine.Get(id, nil, generation, buffer)
+	if err != nil || versionGeneration == 0 {
+		return buffer, 0, err
+	}
+	record, body := splitInnerValue(extended[len(buffer):])
+	extended = append(extended[:len(buffer)], body...)
+	if record != noRecord && !s.index.options.KeepsBodiesInEngine {
+		err = s.rows.Load().ReadRow(record, generation, func(payload []byte, _ []float32) {
+			extended = append(extended, payload...)
+		})
+	}
+	return extended, versionGeneration, translateError(err)
+}
+
+// Scan implements mvcc.Reader. The byte limits count a shared document by its inner value.
 func (s *Store) Scan(key []byte, generation uint64, options mvcc.ScanOptions, rows *mvcc.Rows) (bool, error) {
-	if _, err := s.Engine.Scan(key, generation, options, rows); err != nil || rows.Len() == 0 {
+	hasMore, err := s.Engine.Scan(key, generation, options, rows)
+	if err != nil || rows.Len() == 0 || !isSharedDocument(key, rows.At(0).Subkey) {
+		return hasMore, err
+	}
+	value, err := s.appendWholeValue(nil, rows.At(0).Value, generation)
+	if err != nil {
+		rows.Reset()
 		return false, err
 	}
-	inner := rows.At(0)
-	value, err := s.appendWholeValue(nil, inner.Value, generation)
-	rows.Reset()
-	if err == nil {
-		rows.Append(mvcc.Row{Value: value, Generation: inner.Generation})
-	}
-	return false, err
+	rows.ReplaceValue(0, value)
+	return hasMore, nil
 }
 
 // GetStatistics implements mvcc.Reader. The sizes are those of the whole values, plus recordIDBytes for each value
 // without a vector.
 func (s *Store) GetStatistics() mvcc.Statistics {
 	statistics := s.Engine.GetStatistics()
-	statistics.MarkCount = s.marks.getCount(math.MaxUint64)
+	statistics.MarkCount = s.documentCounts[markedDocument].getCount(math.MaxUint64) + s.ownMarkCount.Load()
+	for _, named := range *s.namedVectors.Load() {
+		statistics.MarkCount += named.markCount.Load()
+		statistics.AllocatedBytes += int64(named.GetStatistics().AllocatedBytes)
+	}
 	if shard := s.rows.Load(); shard != nil {
 		rows := shard.GetStatistics()
 		extraBytes := int64(computeVectorFieldSize(shard.space.options.Dimension) - recordIDBytes)
@@ -281,6 +335,9 @@ func (s *Store) PrepareSearches(ctx context.Context) {
 	defer cancel()
 	if rows := s.rows.Load(); rows != nil {
 		rows.space.searcher.PrepareSearches(ctx)
+	}
+	for _, named := range *s.namedVectors.Load() {
+		named.space.searcher.PrepareSearches(ctx)
 	}
 }
 
@@ -301,8 +358,10 @@ func (s *Store) Close() error {
 	wasClosed := s.isClosed.Swap(true)
 	s.mutex.Unlock()
 	if rows := s.rows.Load(); rows != nil && !wasClosed {
-		rows.Close()
-		s.index.releaseSpace(rows.space)
+		s.index.closeRows(rows)
+	}
+	for _, named := range *s.namedVectors.Swap(&map[string]*namedVector{}) {
+		s.index.closeRows(&named.storeRows)
 	}
 	return s.Engine.Close()
 }

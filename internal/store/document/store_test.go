@@ -222,11 +222,11 @@ func TestBadInputChangesNothing(t *testing.T) {
 	_, err := store.Apply(1, mvcc.Mutation{Key: []byte("a"), Value: value})
 	require.ErrorContains(t, err, "before the schema")
 
-	require.ErrorContains(t, store.SetSchema(&genpinv1.DocumentSchema{Dimension: 3}), "METRIC_UNSPECIFIED")
-	require.ErrorContains(t, store.SetSchema(&genpinv1.DocumentSchema{Metric: testSchema.Metric}), "dimension 0")
-	require.NoError(t, store.SetSchema(testSchema))
-	require.NoError(t, store.SetSchema(testSchema))
-	require.ErrorContains(t, store.SetSchema(&genpinv1.DocumentSchema{Dimension: 7, Metric: testSchema.Metric}), "dimension 7")
+	require.ErrorContains(t, store.SetSchema(&genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: 3}}), "METRIC_UNSPECIFIED")
+	require.ErrorContains(t, store.SetSchema(&genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Metric: testSchema.Metric}}), "dimension 0")
+	require.NoError(t, store.SetSchema(&genpinv1.Schema{Documents: testSchema}))
+	require.NoError(t, store.SetSchema(&genpinv1.Schema{Documents: testSchema}))
+	require.ErrorContains(t, store.SetSchema(&genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: 7, Metric: testSchema.Metric}}), "dimension 7")
 	_, err = store.Apply(2, mvcc.Mutation{Key: []byte("a"), Value: value})
 	require.NoError(t, err)
 

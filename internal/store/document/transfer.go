@@ -2,15 +2,20 @@ package document
 
 import (
 	"bytes"
+	"math"
 
 	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/internal/storewire"
 )
 
-// exporter rewrites the chunks of the inner engine to hold whole values.
+// exporter rewrites the chunks of the inner engine to hold whole values. It leaves out the vectors that were dropped at
+// or below its floor, so a replica that loads the export no longer holds them.
 type exporter struct {
 	store *Store
 	inner mvcc.Exporter
 	floor uint64
+	// vectorEnds is that of store. Every replica knows the drops at or below floor, so all give the same export.
+	vectorEnds map[string]uint64
 	// pending holds the decoded versions of innerChunk that no chunk has returned yet.
 	pending           []mvcc.Version
 	isInnerDone       bool
@@ -28,7 +33,7 @@ func (s *Store) Export(floor, generation uint64) (mvcc.Exporter, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &exporter{store: s, inner: inner, floor: floor}
+	opened := &exporter{store: s, inner: inner, floor: floor, vectorEnds: s.vectorEnds}
 	s.exporters[opened] = struct{}{}
 	return opened, nil
 }
@@ -49,16 +54,31 @@ func (e *exporter) Next(buffer []byte, targetBytes int) ([]byte, bool, error) {
 	}
 	for limit := len(buffer) + max(targetBytes, 1); len(e.pending) > 0 && len(buffer) < limit; e.pending = e.pending[1:] {
 		version := e.pending[0]
-		if !version.Delete {
+		vectorName := storewire.GetVectorName(version.Subkey)
+		isVectorDropped := e.isDropped(vectorName)
+		isDocument := len(vectorName) == 0
+		if isVectorDropped && !isDocument {
+			continue
+		}
+		if !version.Delete && isSharedDocument(version.Key, version.Subkey) {
 			var err error
 			if e.value, err = e.store.appendWholeValue(e.value[:0], version.Value, e.floor); err != nil {
 				return buffer, false, err
 			}
 			version.Value = e.value
 		}
+		if isVectorDropped && !storewire.IsMark(version.Value) {
+			_, version.Value = storewire.SplitDocument(version.Value)
+		}
 		buffer = mvcc.AppendChunkVersion(buffer, version)
 	}
 	return buffer, len(e.pending) == 0 && e.isInnerDone, nil
+}
+
+// isDropped reports whether no generation of the export has the vector called name, which is empty for the default one.
+func (e *exporter) isDropped(name []byte) bool {
+	endGeneration, isDropped := e.vectorEnds[string(name)]
+	return isDropped && endGeneration <= e.floor
 }
 
 // Close implements mvcc.Exporter.
@@ -69,42 +89,59 @@ func (e *exporter) Close() {
 	delete(e.store.exporters, e)
 }
 
-// importState holds the version that was imported last. The versions of a key
+// noEnd is the end of the lifetime of a newest version.
+const noEnd = math.MaxUint64
+
+// lifetime is the generations [first, end) at which a version is visible.
+type lifetime struct{ first, end uint64 }
+
+// importState holds the version that was imported last. The versions of a row
 // arrive newest first, so its generation ends the lifetime of the next one.
 type importState struct {
-	key        []byte
-	generation uint64
-	innerChunk []byte
-	// markChanges has, for each generation, the change of the number of marks.
-	markChanges map[uint64]int64
+	key, subkey []byte
+	generation  uint64
+	innerChunk  []byte
+	// documents has the valid versions of the shared document of key, which precede its named vectors. It is empty if the
+	// schema has no named vector.
+	documents []importedDocument
+}
+
+type importedDocument struct {
+	lifetime
+	// body is the value without its default vector.
+	body []byte
+}
+
+// advance records version, and returns its lifetime.
+func (state *importState) advance(version *mvcc.Version) lifetime {
+	visible := lifetime{version.Generation, noEnd}
+	if !bytes.Equal(state.key, version.Key) {
+		state.documents = nil
+	} else if state.generation != 0 && bytes.Equal(state.subkey, version.Subkey) {
+		visible.end = state.generation
+	}
+	state.key = append(state.key[:0], version.Key...)
+	state.subkey = append(state.subkey[:0], version.Subkey...)
+	state.generation = version.Generation
+	return visible
 }
 
 // Import implements mvcc.Engine.
 func (s *Store) Import(chunk []byte) error {
 	state := &s.importState
 	state.innerChunk = state.innerChunk[:0]
-	if state.markChanges == nil {
-		state.markChanges = map[uint64]int64{}
-	}
-	err := mvcc.DecodeChunk(chunk, func(version mvcc.Version) error {
-		s.paceInsert()
-		record, err := s.insertRow(version.Generation, &version.Mutation)
-		if err != nil {
-			return err
+	err := mvcc.DecodeChunk(chunk, func(version mvcc.Version) (err error) {
+		s.paceInsert(&version.Mutation)
+		visible := state.advance(&version)
+		switch {
+		case version.Delete:
+		case isSharedDocument(version.Key, version.Subkey):
+			err = s.importSharedDocument(&version.Mutation, visible)
+		default:
+			err = s.importOtherRow(&version.Mutation, visible)
 		}
-		isSuperseded := state.generation != 0 && bytes.Equal(state.key, version.Key)
-		if isSuperseded {
-			s.deleteRow(record, state.generation)
-		}
-		if countMarks(version.Value) > 0 {
-			state.markChanges[version.Generation]++
-			if isSuperseded {
-				state.markChanges[state.generation]--
-			}
-		}
-		state.key, state.generation = append(state.key[:0], version.Key...), version.Generation
 		state.innerChunk = mvcc.AppendChunkVersion(state.innerChunk, version)
-		return nil
+		return err
 	})
 	if err != nil {
 		return err
@@ -112,9 +149,49 @@ func (s *Store) Import(chunk []byte) error {
 	return s.Engine.Import(state.innerChunk)
 }
 
+// importSharedDocument indexes and counts put, and replaces its value by the inner one.
+func (s *Store) importSharedDocument(put *mvcc.Mutation, visible lifetime) error {
+	if len(*s.namedVectors.Load()) > 0 && !storewire.IsMark(put.Value) {
+		_, body := storewire.SplitDocument(put.Value)
+		s.importState.documents = append(s.importState.documents, importedDocument{visible, bytes.Clone(body)})
+	}
+	record, err := s.insertRow(visible.first, put)
+	if err != nil {
+		return err
+	}
+	if visible.end != noEnd {
+		s.deleteRow(record, visible.end)
+	}
+	s.documentCounts[classifyDocument(put.Value)].importVersion(visible)
+	return nil
+}
+
+// importOtherRow indexes and counts the put of a named vector or an own document.
+func (s *Store) importOtherRow(put *mvcc.Mutation, visible lifetime) error {
+	if visible.end == noEnd && storewire.IsMark(put.Value) {
+		s.addMarkCount(put.Subkey, 1)
+	}
+	named := s.findNamedVector(put.Subkey)
+	if named == nil {
+		return nil
+	}
+	// An owner's key has no shared document.
+	for _, document := range s.importState.documents {
+		if err := s.importNamedRow(named, put, visible, document); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // FinishImport implements mvcc.Engine.
 func (s *Store) FinishImport(floor, backfillBegin uint64) error {
-	s.marks.addChanges(s.importState.markChanges)
+	for kind := range s.documentCounts {
+		s.documentCounts[kind].finishImport()
+	}
+	for _, named := range *s.namedVectors.Load() {
+		named.rowCounts.finishImport()
+	}
 	s.importState = importState{}
 	err := s.Engine.FinishImport(floor, backfillBegin)
 	if err == nil {

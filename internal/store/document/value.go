@@ -28,6 +28,7 @@ type valueParser struct {
 	labels [][]byte
 	// properties is an encoded google.protobuf.Struct.
 	properties []byte
+	text       []byte
 	vector     []float32
 }
 
@@ -36,6 +37,7 @@ type valueParser struct {
 func (p *valueParser) parse(value []byte) error {
 	p.labels = p.labels[:0]
 	p.properties = nil
+	p.text = nil
 	p.vector = p.vector[:0]
 	if storewire.IsMark(value) {
 		return nil
@@ -54,6 +56,9 @@ func (p *valueParser) parse(value []byte) error {
 		}
 		if number == fieldnumber.StoredDocumentProperties {
 			p.properties = payload
+		}
+		if number == storewire.DocumentText {
+			p.text = payload
 		}
 		if number == fieldnumber.StoredDocumentVector {
 			if len(value)-offset != computeVectorFieldSize(len(payload)/float32Bytes) {
@@ -89,13 +94,30 @@ func splitInnerValue(innerValue []byte) (record vector.RecordID, body []byte) {
 	return vector.RecordID(binary.LittleEndian.Uint32(innerValue)), innerValue[recordIDBytes:]
 }
 
-// countMarks returns 1 if innerValue, which is empty for an absent version, holds a mark, and otherwise 0.
-func countMarks(innerValue []byte) int64 {
+// documentKind classifies a version of a shared document.
+type documentKind int
+
+const (
+	absentDocument documentKind = iota
+	markedDocument
+	documentWithoutVector
+	documentWithVector
+	documentKindCount
+)
+
+// classifyDocument returns the kind of innerValue, which is empty for an absent version.
+func classifyDocument(innerValue []byte) documentKind {
 	if len(innerValue) == 0 {
-		return 0
+		return absentDocument
 	}
-	if record, value := splitInnerValue(innerValue); record == noRecord && storewire.IsMark(value) {
-		return 1
+	switch record, value := splitInnerValue(innerValue); {
+	case record != noRecord:
+		return documentWithVector
+	case storewire.IsMark(value):
+		return markedDocument
 	}
-	return 0
+	return documentWithoutVector
 }
+
+// isSharedDocument reports whether a row is a shared document. Only those have inner values that differ from their values.
+func isSharedDocument(key, subkey []byte) bool { return len(subkey) == 0 && !storewire.IsOwnerKey(key) }

@@ -314,10 +314,8 @@ func (a *readAttempt) admitSearch(query *genpinv1.SearchQuery) *genpinv1.Error {
 		if !access.admitQuery(query.Generation) {
 			return a.describeRefusal(int(index), query.Generation)
 		}
-		if query.Predicate != nil && !storekit.HasCapability(access.held.Backend, storekit.DocumentProperties) {
-			failure := apierror.New(apierror.CapabilityMissing, "documents.predicate needs the capability %s, which the adapter lacks",
-				storekit.DocumentProperties)
-			return a.recordError(int(index), failure)
+		if err := checkCapabilities(access.held.Backend, query); err != nil {
+			return a.recordError(int(index), err)
 		}
 		a.backends = append(a.backends, access.held.Backend)
 	}
@@ -325,6 +323,18 @@ func (a *readAttempt) admitSearch(query *genpinv1.SearchQuery) *genpinv1.Error {
 		return a.recordError(int(indexes[0]), err)
 	}
 	a.searches = append(a.searches, Search{Query: query, Backends: a.backends[start:]})
+	return nil
+}
+
+// checkCapabilities refuses a query with a field that backend would ignore.
+func checkCapabilities(backend storekit.Backend, query *genpinv1.SearchQuery) *apierror.Error {
+	const message = "%s needs the capability %s, which the adapter lacks"
+	switch {
+	case query.Predicate != nil && !storekit.HasCapability(backend, storekit.DocumentProperties):
+		return apierror.New(apierror.CapabilityMissing, message, "documents.predicate", storekit.DocumentProperties)
+	case query.VectorName != "" && !storekit.HasCapability(backend, storekit.NamedVectors):
+		return apierror.New(apierror.CapabilityMissing, message, "documents.vector_name", storekit.NamedVectors)
+	}
 	return nil
 }
 
@@ -364,7 +374,9 @@ func (a *readAttempt) appendSearchOutcome(buffer []byte, search *Search, shardIn
 		return appendSearchResult(buffer, &genpinv1.SearchResult{Error: a.describeFailure(shardIndex, search.Result.Err)})
 	}
 	result := &genpinv1.SearchResult{Hits: search.Result.Hits, InvalidDocumentCount: search.Result.InvalidDocumentCount}
+	result.MissingVectorCount = search.Result.MissingVectorCount
 	result.HasAppliedPredicate = search.Query.Predicate != nil
+	result.HasAppliedVectorName = search.Query.VectorName != ""
 	size := result.SizeVT()
 	if size == 0 || len(buffer)+size <= limits.MaxResponseBytes {
 		return appendSizedSearchResult(buffer, result, size)

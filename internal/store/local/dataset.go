@@ -135,5 +135,5 @@ func (d *dataset) setSchema(control *genpinv1.StoreControl) error {
 	if d.documents == nil {
 		return nil
 	}
-	return d.documents.SetSchema(control.GetSchema().GetDocuments())
+	return d.documents.SetSchema(control.GetSchema())
 }

@@ -38,9 +38,11 @@ type Cluster struct {
 	t      testing.TB
 	random *rand.Rand
 	// These widen the values that the cluster generates.
-	writesMarks    bool
-	omitsVectors   bool
-	usesProperties bool
+	writesMarks     bool
+	omitsVectors    bool
+	usesProperties  bool
+	usesNamedVector bool
+	usesOwners      bool
 
 	mutex sync.Mutex
 	// changed is closed and replaced after every change that a fake node must send.

@@ -33,6 +33,7 @@ type loggedGeneration [setCount]*genpinv1.GenerationSlice
 // NewSchema returns a schema of the given version.
 func NewSchema(version uint64) *genpinv1.Schema {
 	schema := &genpinv1.Schema{Version: version, Documents: &genpinv1.DocumentSchema{Dimension: Dimension, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT}}
+	schema.Vectors = []*genpinv1.VectorSchema{{Name: vectorName, Dimension: namedDimension, Metric: schema.Documents.Metric}}
 	for index := range version {
 		schema.FeatureGroups = append(schema.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: fmt.Sprint("group", index)})
 	}
@@ -156,7 +157,9 @@ func (c *Cluster) NewRandomMutations(count int) []*genpinv1.Mutation {
 	mutations := make([]*genpinv1.Mutation, count)
 	for index := range mutations {
 		key, subkey := fmt.Sprint("key", c.random.IntN(8)), subkeys[c.random.IntN(len(subkeys))]
-		if c.random.IntN(4) == 0 {
+		if c.usesNamedVector || c.usesOwners {
+			mutations[index] = c.newRandomDocumentRow()
+		} else if c.random.IntN(4) == 0 {
 			mutations[index] = c.NewDelete(key, subkey)
 		} else if c.writesMarks && c.random.IntN(3) == 0 {
 			mutations[index] = c.NewMark(key, subkey)

@@ -77,18 +77,27 @@ func (m model) answerLookup(lookup *genpinv1.Lookup) *genpinv1.LookupResult {
 // answerSearch scores by inner product. The values of its hits have no vector.
 func (m model) answerSearch(query *genpinv1.SearchQuery, getKeyShard func([]byte) uint32) (*genpinv1.SearchResult, error) {
 	var hits []*genpinv1.SearchHit
-	var invalidCount uint64
+	var invalidCount, missingCount uint64
 	for key := range m {
 		if len(query.Shards) > 0 && !slices.Contains(query.Shards, getKeyShard([]byte(key))) {
 			continue
 		}
 		row, document := m.getRow(key, "", query.Generation), &genpinv1.StoredDocument{}
-		if storewire.IsMark(row.GetValue()) {
+		if row == nil {
+			continue
+		}
+		if storewire.IsMark(row.Value) {
 			invalidCount++
 			continue
 		}
 		if err := document.UnmarshalVT(row.GetValue()); err != nil {
 			return nil, err
+		}
+		if query.VectorName != "" {
+			document.Vector = m.findNamedVector(key, document.Text, query)
+		}
+		if len(document.Vector) == 0 {
+			missingCount++
 		}
 		isExcluded := slices.ContainsFunc(query.Filters, func(filter *genpinv1.LabelSet) bool {
 			return !slices.ContainsFunc(document.Labels, func(label string) bool { return slices.Contains(filter.Labels, label) })
@@ -110,6 +119,8 @@ func (m model) answerSearch(query *genpinv1.SearchQuery, getKeyShard func([]byte
 		return cmp.Or(cmp.Compare(b.Score, a.Score), bytes.Compare(a.Id, b.Id))
 	})
 	result := &genpinv1.SearchResult{Hits: hits[:min(len(hits), int(query.K))], InvalidDocumentCount: invalidCount}
+	result.MissingVectorCount = missingCount
+	result.HasAppliedVectorName = query.VectorName != ""
 	result.HasAppliedPredicate = query.Predicate != nil
 	return result, removeVectors(result)
 }

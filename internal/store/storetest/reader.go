@@ -56,6 +56,7 @@ func (c *Cluster) BuildRequest(generations ...uint64) *genpinv1.StoreReadRequest
 			}
 			request.Lookups = append(request.Lookups, &genpinv1.Lookup{Generation: generation, Key: key, Subkeys: subkeys})
 			if c.Store == genpinv1.Store_STORE_DOCUMENT {
+				request.Lookups = append(request.Lookups, listOwnerScans(key, generation)...)
 				continue
 			}
 			request.Lookups = append(request.Lookups,
@@ -72,6 +73,9 @@ func (c *Cluster) BuildRequest(generations ...uint64) *genpinv1.StoreReadRequest
 				&genpinv1.SearchQuery{Generation: generation, Vector: newVector(random), K: 5, Filters: []*genpinv1.LabelSet{
 					{Labels: []string{"label0", "label1"}}, {Labels: []string{"label1", "label2"}},
 				}})
+			if c.usesNamedVector {
+				request.Searches = append(request.Searches, c.listNamedSearches(random, generation)...)
+			}
 			for index := 0; c.usesProperties && index < 4; index++ {
 				request.Searches = append(request.Searches, &genpinv1.SearchQuery{
 					Generation: generation, Vector: newVector(random), K: 20, IncludeValues: true,

@@ -21,6 +21,7 @@ const (
 	ContextResultError                     = 3
 	ContextResultID                        = 1
 	ContextResultResponse                  = 2
+	DocumentOwnerID                        = 8
 	DocumentQueryPredicate                 = 5
 	DocumentQueryVector                    = 1
 	DocumentScore                          = 3
@@ -33,6 +34,7 @@ const (
 	FeatureGroupEntityID                   = 8
 	FeatureQueryEntities                   = 4
 	GetContextResponseKeys                 = 12
+	EventPutOwnDocument                    = 12
 	FeatureGroupHistoryID                  = 5
 	FeatureGroupName                       = 1
 	FeatureGroupPackedRow                  = 4
@@ -55,6 +57,7 @@ const (
 	GetContextResponseInvalidDocumentCount = 10
 	GetContextResponseLeaseDuration        = 5
 	GetContextResponseLeaseToken           = 4
+	GetContextResponseMissingVectorCount   = 15
 	GetContextResponsePublicationBlocker   = 6
 	GetContextResponseSessionToken         = 3
 	GetContextResponseStaleness            = 2
@@ -75,6 +78,7 @@ const (
 	PutEdgeProperties                      = 4
 	PutFeaturesValues                      = 3
 	PutNodeProperties                      = 3
+	PutOwnDocumentDocument                 = 2
 	StoredDocumentLabels                   = 4
 	StoredDocumentProperties               = 7
 	StoredDocumentVector                   = 6

@@ -19,12 +19,14 @@ from genpin._events import (
     delete_features,
     delete_key,
     delete_node,
+    delete_vector,
     mark_invalid,
     put_document,
     put_edge,
     put_features,
     put_key,
     put_node,
+    put_vector,
     retract_document,
 )
 from genpin._predicates import FromWalk, Label, Predicate, Property
@@ -75,11 +77,13 @@ __all__ = [
     "delete_features",
     "delete_key",
     "delete_node",
+    "delete_vector",
     "mark_invalid",
     "put_document",
     "put_edge",
     "put_features",
     "put_key",
     "put_node",
+    "put_vector",
     "retract_document",
 ]

@@ -1,10 +1,20 @@
 """Constructors of the events that a transaction consists of."""
 
+import hashlib
 from collections.abc import Iterable, Mapping
 from typing import Any
 
 from genpin._errors import new_value_error
-from genpin._values import ID, fill_features, fill_properties, fill_vector, format_id, get_text, list_label_values
+from genpin._values import (
+    ID,
+    fill_features,
+    fill_properties,
+    fill_vector,
+    format_id,
+    format_owner_id,
+    get_text,
+    list_label_values,
+)
 from genpin.v1 import append_pb2, common_pb2
 
 Event = append_pb2.Event
@@ -67,11 +77,16 @@ def delete_key(name: str, value: ID) -> Event:
 def put_document(
     document_id: ID,
     text: str,
-    vector: Iterable[float] | None,
+    vector: Iterable[float] | None = None,
     labels: Mapping[str, Any] | None = None,
     properties: Mapping[str, Any] | None = None,
+    *,
+    owner_id: ID | None = None,
 ) -> Event:
-    """Create or replace a document. A label has one value or several. No search finds one whose vector is None."""
+    """Create or replace a document, with its default vector unless that is None. A label has one value or several.
+
+    A document with an owner_id is returned only to the reads that name that owner.
+    """
     document = append_pb2.PutDocument(id=format_id("document_id", document_id), text=text)
     if vector is not None:
         fill_vector(document.vector, "vector", vector)
@@ -85,12 +100,45 @@ def put_document(
         document.labels.extend(f"{get_text(name)}={value}" for value in list_label_values(f"labels.{name}", values))
     if properties:
         fill_properties(document.properties, "properties", properties)
-    return Event(put_document=document)
+    if owner_id is None:
+        return Event(put_document=document)
+    return Event(put_own_document=append_pb2.PutOwnDocument(owner_id=format_owner_id(owner_id), document=document))
 
 
-def retract_document(document_id: ID) -> Event:
-    """Remove a document from all later generations."""
-    return Event(retract_document=append_pb2.RetractDocument(id=format_id("document_id", document_id)))
+def retract_document(document_id: ID, *, owner_id: ID | None = None) -> Event:
+    """Remove a document from all later generations, which hides its named vectors."""
+    formatted_id = format_id("document_id", document_id)
+    if owner_id is None:
+        return Event(retract_document=append_pb2.RetractDocument(id=formatted_id))
+    retraction = append_pb2.RetractOwnDocument(owner_id=format_owner_id(owner_id), id=formatted_id)
+    return Event(retract_own_document=retraction)
+
+
+def put_vector(
+    document_id: ID,
+    name: str,
+    vector: Iterable[float],
+    *,
+    text: str | None = None,
+    text_sha256: str | None = None,
+    owner_id: ID | None = None,
+) -> Event:
+    """Create or replace a named vector. Searches use it only while the document has the text it was computed from.
+
+    Pass either that text, or text_sha256, the hexadecimal digest of its UTF-8.
+    """
+    if (text is None) == (text_sha256 is None):
+        raise new_value_error("text", text, "expected exactly one of text and text_sha256")
+    put = append_pb2.PutVector(id=format_id("document_id", document_id), owner_id=format_owner_id(owner_id), name=name)
+    put.text_sha256 = (text_sha256 or "") if text is None else hashlib.sha256(text.encode()).hexdigest()
+    fill_vector(put.vector, "vector", vector)
+    return Event(put_vector=put)
+
+
+def delete_vector(document_id: ID, name: str, *, owner_id: ID | None = None) -> Event:
+    """Delete a named vector of a document."""
+    formatted_id = format_id("document_id", document_id)
+    return Event(delete_vector=append_pb2.DeleteVector(id=formatted_id, owner_id=format_owner_id(owner_id), name=name))
 
 
 def mark_invalid(put: Event, cause: str, row: str = "", column: str = "") -> Event:
@@ -121,6 +169,15 @@ def mark_invalid(put: Event, cause: str, row: str = "", column: str = "") -> Eve
         case "put_document":
             mark.store = common_pb2.STORE_DOCUMENT
             item.id = put.put_document.id
+        case "put_own_document":
+            mark.store = common_pb2.STORE_DOCUMENT
+            item.id = put.put_own_document.document.id
+            item.owner_id = put.put_own_document.owner_id
+        case "put_vector":
+            mark.store = common_pb2.STORE_DOCUMENT
+            item.id = put.put_vector.id
+            item.owner_id = put.put_vector.owner_id
+            item.vector_name = put.put_vector.name
         case other:
-            raise new_value_error("put", other, "expected put_features, put_node, put_edge, put_key or put_document")
+            raise new_value_error("put", other, "expected put_features or another put")
     return Event(mark_invalid=mark)

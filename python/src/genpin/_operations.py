@@ -197,14 +197,26 @@ class Cluster:
             schema.feature_groups.add(name=name, columns=columns)
         if dimension is not None:
             schema.documents.CopyFrom(common_pb2.DocumentSchema(dimension=dimension, metric=f"METRIC_{metric.upper()}"))
+        return (yield from self._send_schema(schema))
+
+    def add_vector(self, name: str, dimension: int, metric: str) -> Operation[int]:
+        """Add a named vector to the schema and return its version."""
+        vector = common_pb2.VectorSchema(name=name, dimension=dimension, metric=f"METRIC_{metric.upper()}")
+        return (yield from self._send_schema(common_pb2.Schema(vectors=[vector])))
+
+    def _send_schema(self, schema: common_pb2.Schema) -> Operation[int]:
         method = "/genpin.v1.AdminService/ExtendSchema"
         return (yield from self._call_gateway(method, schema, common_pb2.Schema, self.get_deadline())).version
 
-    def drop_from_schema(self, groups: Sequence[str], columns: Mapping[str, Sequence[str]]) -> Operation[int]:
+    def drop_from_schema(
+        self, groups: Sequence[str], columns: Mapping[str, Sequence[str]], vectors: Sequence[str], default_vector: bool
+    ) -> Operation[int]:
         """Drop from the schema and return its version."""
-        if any(isinstance(names, str) for names in (groups, *columns.values())):
-            raise TypeError("groups and each value of columns must be sequences of names, not a str")
-        request = common_pb2.DropFromSchemaRequest(feature_groups=groups)
+        if any(isinstance(names, str) for names in (groups, vectors, *columns.values())):
+            raise TypeError("groups, vectors and each value of columns must be sequences of names, not a str")
+        request = common_pb2.DropFromSchemaRequest(
+            feature_groups=groups, vectors=vectors, default_vector=default_vector
+        )
         for group, names in columns.items():
             request.columns.extend(common_pb2.ColumnReference(group=group, name=name) for name in names)
         method = "/genpin.v1.AdminService/DropFromSchema"

@@ -5,9 +5,12 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any
 
+from genpin._errors import new_value_error
 from genpin._predicates import FromWalk, Predicate, get_message
-from genpin._values import ID, convert_seconds, fill_vector, format_id, list_label_values, list_strings
+from genpin._values import ID, convert_seconds, fill_vector, format_id, format_owner_id, list_label_values, list_strings
 from genpin.v1 import read_pb2
+
+_DEFAULT_K = 20
 
 
 @dataclass(frozen=True)
@@ -62,14 +65,18 @@ class Walk:
 class Documents:
     """The exact top k documents that match where and every filter.
 
-    A filter maps a label name to a value, several values or a FromWalk.
+    A filter maps a label name to a value, several values or a FromWalk. vector_name selects a named vector, and
+    owner_id adds that entity's own documents. With ids instead of vector, those documents are fetched.
     """
 
-    vector: Collection[float]
-    k: int = 20
+    vector: Collection[float] = ()
+    k: int = _DEFAULT_K
     filters: Mapping[str, Any] = field(default_factory=dict)
     omit_text: bool = False
     where: Predicate | None = None
+    vector_name: str = ""
+    owner_id: Entity | None = None
+    ids: Collection[ID] | None = None
 
 
 def build_request(
@@ -129,7 +136,20 @@ def _fill_hops(query: read_pb2.WalkQuery, hops: Sequence[str | Hop]) -> None:
 
 
 def _fill_document_query(query: read_pb2.DocumentQuery, documents: Documents) -> None:
-    query.k = documents.k
+    if documents.ids is None or documents.k != _DEFAULT_K:
+        query.k = documents.k
+    if documents.ids is not None:
+        if isinstance(documents.ids, str) or len(documents.ids) == 0:
+            raise new_value_error("documents.ids", documents.ids, "expected a collection of at least one id")
+        query.ids.extend(format_id("documents.ids", document_id) for document_id in documents.ids)
+    if documents.vector_name:
+        query.vector_name = documents.vector_name
+    if isinstance(documents.owner_id, Key):
+        query.owner.key.CopyFrom(_convert_key(documents.owner_id))
+    elif isinstance(documents.owner_id, AtHop):
+        query.owner.walk_hop = documents.owner_id.hop
+    elif documents.owner_id is not None:
+        query.owner_id = format_owner_id(documents.owner_id)
     query.omit_text = documents.omit_text
     fill_vector(query.vector, "documents.vector", documents.vector)
     if documents.where is not None:

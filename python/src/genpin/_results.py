@@ -49,6 +49,8 @@ class Document:
     text: str
     labels: dict[str, list[str]]
     properties: dict[str, Any] = field(default_factory=dict)
+    owner_id: str = ""
+    """Empty for a shared document."""
 
 
 @dataclass(frozen=True)
@@ -80,6 +82,8 @@ class Context:
     """The groups of each entity that has any, unless Features names one plain id."""
     keys: dict[tuple[str, str], str | None] = field(default_factory=dict)
     """The entity id for the name and value of each Key of the read, or None if that does not exist."""
+    missing_vector_count: int = 0
+    """The documents that it has skipped because they lack the vector, or have changed since that was computed."""
 
 
 @dataclass(frozen=True)
@@ -111,6 +115,7 @@ def decode_context(
         response.invalid_document_count,
         features_by_entity=features_by_entity,
         keys={(key.name, key.value): key.entity_id or None for key in response.keys[:]},
+        missing_vector_count=response.missing_vector_count,
     )
 
 
@@ -160,4 +165,4 @@ def _decode_document(document: read_pb2.Document) -> Document:
         else:
             labels[name] = [value]
     properties = decode_struct(document.properties) if document.HasField("properties") else {}
-    return Document(document.id, document.score, document.text, labels, properties)
+    return Document(document.id, document.score, document.text, labels, properties, document.owner_id)

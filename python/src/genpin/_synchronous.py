@@ -196,14 +196,23 @@ class Client(BaseClient, _Reader):
             self._cluster.extend_schema(feature_groups, dimension, metric, edge_types, labels, unique_keys)
         )
 
+    def add_vector(self, name: str, dimension: int, metric: str = "cosine") -> int:
+        """Add a named vector to the schema, and return the schema's version."""
+        return self._run(self._cluster.add_vector(name, dimension, metric))
+
     def drop_from_schema(
-        self, *, groups: Sequence[str] = (), columns: Mapping[str, Sequence[str]] | None = None
+        self,
+        *,
+        groups: Sequence[str] = (),
+        columns: Mapping[str, Sequence[str]] | None = None,
+        vectors: Sequence[str] = (),
+        default_vector: bool = False,
     ) -> int:
-        """Hide groups and columns ({group: [column]}) from all later reads, and return the schema's version.
+        """Hide groups, columns ({group: [column]}) and vectors from all later reads, and return the schema's version.
 
         This cannot be undone, and their names cannot be used again.
         """
-        return self._run(self._cluster.drop_from_schema(groups, columns or {}))
+        return self._run(self._cluster.drop_from_schema(groups, columns or {}, vectors, default_vector))
 
 
 class Session(BaseSession, _Reader):

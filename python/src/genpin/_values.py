@@ -260,3 +260,13 @@ def convert_seconds(field: str, seconds: float) -> float:
 def list_strings(values: str | Iterable[str]) -> list[str]:
     """Return values as a list; a single string is one element, not its characters."""
     return [values] if isinstance(values, str) else list(values)
+
+
+def format_owner_id(owner_id: ID | None) -> str:
+    """Return the id of an owner, or "" for None. An empty id is refused, because it would mean a shared document."""
+    if owner_id is None:
+        return ""
+    formatted_id = format_id("owner_id", owner_id)
+    if not formatted_id:
+        raise new_value_error("owner_id", owner_id, "expected an id that is not empty, or None")
+    return formatted_id

@@ -129,6 +129,18 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"nodes of another hop":            {replaceText("read by key", `entities {key `+numberKey+`} `, "")},
 		"second entity missing":           {replaceText("moved key", `entities {key `+numberKey+`}}`, `entities {key `+numberKey+`} entities {id: "ann"}}`)},
 	},
+	checker.Vectors: {
+		"vector outlives its text": {replaceText("named search", namedA, strings.Replace(fetchedC, "}", " score: 1}", 1)+namedA)},
+		"incompleteness hidden":    {replaceText("named search", "missing_vector_count: 2", "")},
+		"default vector searched":  {replaceText("named search", namedOwnB, ownB)},
+	},
+	checker.OwnDocuments: {
+		"returned without an owner": {replaceText("old read", documentB, ownB)},
+		"returned to another owner": {replaceText("own search", `k: 3 owner_id: "ann"`, `k: 3 owner_id: "bob"`)},
+		"left out":                  {replaceText("own search", ownB+documentB, documentB+documentC)},
+		"not that of the key":       {replaceText("own search", `k: 3 owner_id: "ann"`, `k: 3 owner {key {name: "number" value: "0"}}`)},
+		"fetch incomplete":          {replaceText("fetch", `"absent"`, `"b"`)},
+	},
 	checker.WalkFilters: {"filter ignored": {replaceText("filtered search", documentA, documentA+documentB)}},
 	checker.Staleness:   {"understated": {replaceText("bounded read", "seconds: 5", "seconds: 4")}},
 	checker.Streams: {

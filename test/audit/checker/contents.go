@@ -163,16 +163,36 @@ func (c *checker) buildDocumentPart(state *model, walk []visit, r *read, respons
 	if query == nil {
 		return p
 	}
-	p.promises = []Promise{ExactSearch}
+	if query.Owner != nil {
+		query = proto.CloneOf(query)
+		query.OwnerId = cmp.Or(state.listEntityIDs([]*genpinv1.EntityReference{query.Owner}, walk)...)
+	}
+	if query.OwnerId != "" || slices.ContainsFunc(response.Documents, isOwnDocument) {
+		p.promises = append(p.promises, OwnDocuments)
+	}
+	if len(query.Ids) > 0 {
+		c.Coverage["fetches of documents"]++
+		p.expected = state.fetchDocuments(query)
+		return p
+	}
+	p.promises = append(p.promises, ExactSearch)
+	if query.VectorName != "" {
+		p.promises = append(p.promises, Vectors)
+	}
 	if slices.ContainsFunc(query.Filters, func(filter *genpinv1.LabelFilter) bool { return filter.FromWalk != nil }) {
 		p.promises = append(p.promises, WalkFilters)
 	}
 	if query.Predicate != nil {
 		p.promises = append(p.promises, Predicates)
 	}
-	var isTied bool
-	if p.expected, isTied = state.searchDocuments(query, walk); isTied {
+	result := state.searchDocuments(query, walk)
+	p.expected = result.items
+	if result.isTied {
 		c.Coverage["searches with a tie at rank k"]++
+	}
+	if response.MissingVectorCount != result.missingVectorCount {
+		c.addViolation(Vectors, "%s at generation %d: missing_vector_count is %d, expected %d, for request {%v}",
+			describeCall(r.call), response.Generation, response.MissingVectorCount, result.missingVectorCount, r.request)
 	}
 	return p
 }

@@ -58,6 +58,7 @@ func (c *checker) buildKeyPart(state *model, r *read, response *genpinv1.GetCont
 		addKey(reference.Key)
 	}
 	addKey(r.request.Walk.GetStartKey())
+	addKey(r.request.Documents.GetOwner().GetKey())
 
 	var p part
 	if len(keys) > 0 {

@@ -35,6 +35,11 @@ const (
 	documentA  = `documents {id: "a" written_generation: 2 score: 2 labels: "model=7"}`
 	documentB  = `documents {id: "b" written_generation: 2 score: 2 labels: "model=8"}`
 	documentC  = `documents {id: "c" written_generation: 2 score: 1 labels: "model=7"}`
+	ownB       = `documents {id: "b" owner_id: "ann" written_generation: 2 score: 2 text: "summary"}`
+	// The results of a search of the named vector.
+	namedOwnB = `documents {id: "b" owner_id: "ann" written_generation: 2 score: 1 text: "summary"}`
+	namedA    = `documents {id: "a" written_generation: 2 labels: "model=7"}`
+	fetchedC  = `documents {id: "c" written_generation: 2 labels: "model=7"}`
 
 	numberKey   = `{name: "number" value: "555"}`
 	oldKey      = `keys {name: "number" value: "555" entity_id: "ann" written_generation: 2}`
@@ -54,6 +59,10 @@ const (
 		events {put_node {id: "phone" properties {fields {key: "model" value {number_value: 7}}}}}
 		events {put_edge {source_id: "ann" type: "owns" target_id: "phone"}}
 		events {put_edge {source_id: "ann" type: "owns" target_id: "hidden"}}
+		events {put_own_document {owner_id: "ann" document {id: "b" text: "summary" vector: [2, 0]}}}
+		events {put_vector {id: "b" owner_id: "ann" name: "second" vector: [0, 4] text: "summary"}}
+		events {put_vector {id: "a" name: "second" vector: [4, 0] text: ""}}
+		events {put_vector {id: "c" name: "second" vector: [0, 4] text: "an earlier text"}}
 		events {put_document {id: "a" labels: "model=7" vector: [2, 0]}}
 		events {put_document {id: "b" labels: "model=8" vector: [2, 1]}}
 		events {put_document {id: "c" labels: "model=7" vector: [1, 0]}}}`
@@ -104,6 +113,9 @@ func buildValidSteps() []step {
 			predicate {none_of {label: "model" operator: OPERATOR_EQUAL from_walk {hop: 1 property: "model"}}}}`, 2, `walk {`+walkStart+phoneStep+`}`+documentB),
 		buildRead("read by key", 2, `features {entities {key `+numberKey+`} entities {walk_hop: 1}} walk {start_key `+numberKey+` edge_types: "owns"}`,
 			2, oldKey+annFeatures+` walk {`+walkStart+phoneStep+`}`),
+		buildRead("own search", 2, `documents {vector: [1, 0] k: 3 owner_id: "ann"}`, 2, documentA+ownB+documentB),
+		buildRead("named search", 2, `documents {vector: [0, 1] vector_name: "second" owner_id: "ann"}`, 2, namedOwnB+namedA+` missing_vector_count: 2`),
+		buildRead("fetch", 2, `documents {ids: ["c", "absent"] owner_id: "ann"}`, 2, fetchedC),
 		{"begin", 2, history.BeginBackfill, `store: STORE_GRAPH`, backfillState + `next_sequence: 1`, nil},
 		{"second append", 3, history.Append, secondRequest, `partition: 1 offset: 11 generation: 3 session_token: "session-3"`, nil},
 		{"retry", 4, history.Append, secondRequest, `partition: 1 offset: 11 generation: 3 session_token: "session-3" duplicate: true`, nil},

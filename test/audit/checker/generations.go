@@ -208,7 +208,7 @@ func (c *checker) checkStoreError(r *read) {
 	}
 	c.countCheck(NoFallback)
 	isNeeded := map[string]bool{"feature": r.request.Features != nil, "graph": r.request.Walk != nil, "document": r.request.Documents != nil}
-	if hasKeyReference(r.request.Features) {
+	if hasKeyReference(r.request.Features) || r.request.Documents.GetOwner().GetKey() != nil {
 		isNeeded["graph"] = true // It holds the unique keys.
 	}
 	if !isNeeded[failure.Metadata["store"]] || failure.Metadata["shard"] == "" {

@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/predicate/predicatetest"
+	"github.com/bilmora/genpin/test/audit/history"
 )
 
 const defaultK = 20
@@ -56,6 +57,8 @@ type hit struct {
 	vector      []float32
 	squaredNorm float64
 	score       float32
+	// ownerID is empty for a shared document.
+	ownerID string
 }
 
 func newModel(metric genpinv1.Metric) *model {
@@ -96,6 +99,14 @@ func getRowKey(event *genpinv1.Event) (key rowKey, isPut bool) {
 		return getKeyRow(change.DeleteKey.Name, change.DeleteKey.Value), false
 	case *genpinv1.Event_PutDocument:
 		return rowKey{documentTable, change.PutDocument.Id}, true
+	case *genpinv1.Event_PutOwnDocument:
+		return rowKey{getOwnTable(change.PutOwnDocument.OwnerId), change.PutOwnDocument.Document.Id}, true
+	case *genpinv1.Event_RetractOwnDocument:
+		return rowKey{getOwnTable(change.RetractOwnDocument.OwnerId), change.RetractOwnDocument.Id}, false
+	case *genpinv1.Event_PutVector:
+		return rowKey{getVectorTable(change.PutVector.OwnerId, change.PutVector.Name), change.PutVector.Id}, true
+	case *genpinv1.Event_DeleteVector:
+		return rowKey{getVectorTable(change.DeleteVector.OwnerId, change.DeleteVector.Name), change.DeleteVector.Id}, false
 	default:
 		return rowKey{documentTable, event.GetRetractDocument().GetId()}, false
 	}
@@ -247,14 +258,22 @@ func matchesFilters(labels []string, filters [][]string) bool {
 	return true
 }
 
-// searchDocuments scores every document. isTied reports whether an id decided which documents are in the top k.
-func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (items []item, isTied bool) {
+// searchResult is the expected answer of a search.
+type searchResult struct {
+	items              []item
+	missingVectorCount uint64
+	// isTied reports whether an id decided which documents are in the top k.
+	isTied bool
+}
+
+// searchDocuments scores every document.
+func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (result searchResult) {
 	var filters [][]string
 	for _, filter := range query.Filters {
 		filters = append(filters, listLabels(filter, walk))
 	}
 	if slices.ContainsFunc(filters, func(labels []string) bool { return len(labels) == 0 }) {
-		return nil, false
+		return result
 	}
 	walkNodes := map[uint32][]*structpb.Struct{}
 	for _, v := range walk {
@@ -264,7 +283,6 @@ func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (it
 		item := predicatetest.Item{Labels: document.Labels, Properties: document.Properties, WalkNodes: walkNodes}
 		return matchesFilters(document.Labels, filters) && predicatetest.Match(query.Predicate, item)
 	}
-	compareHits := func(a, b hit) int { return cmp.Or(cmp.Compare(b.score, a.score), cmp.Compare(a.Id, b.Id)) }
 	k, squaredNorm := int(cmp.Or(query.K, defaultK)), computeInnerProduct(query.Vector, query.Vector)
 	// Most components of a wide query are 0.
 	var usedIndexes []int
@@ -273,16 +291,21 @@ func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (it
 			usedIndexes = append(usedIndexes, index)
 		}
 	}
+	metric := history.GetVectorMetric(m.metric, query.VectorName)
 	var hits []hit // The best k+1, in order.
-	for _, candidate := range m.documents {
+	for _, candidate := range m.listCandidates(query) {
 		if candidate.writer == nil {
+			continue
+		}
+		if len(candidate.vector) == 0 {
+			result.missingVectorCount++
 			continue
 		}
 		score := 0.0
 		for _, index := range usedIndexes {
 			score += float64(query.Vector[index]) * float64(candidate.vector[index])
 		}
-		if m.metric == genpinv1.Metric_METRIC_COSINE {
+		if metric == genpinv1.Metric_METRIC_COSINE {
 			score /= math.Sqrt(squaredNorm * candidate.squaredNorm)
 		}
 		if candidate.score = float32(score); (len(hits) <= k || candidate.score >= hits[k].score) && isMatch(candidate) {
@@ -291,12 +314,8 @@ func (m *model) searchDocuments(query *genpinv1.DocumentQuery, walk []visit) (it
 		}
 	}
 	for _, h := range hits[:min(k, len(hits))] {
-		document := &genpinv1.Document{Id: h.Id, WrittenGeneration: h.writer.generation, Score: h.score, Labels: h.Labels}
-		document.Properties = h.Properties
-		if !query.OmitText {
-			document.Text = h.Text
-		}
-		items = append(items, item{document, h.writer})
+		result.items = append(result.items, h.buildItem(query))
 	}
-	return items, len(hits) > k && hits[k].score == hits[k-1].score
+	result.isTied = len(hits) > k && hits[k].score == hits[k-1].score
+	return result
 }

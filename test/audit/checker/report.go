@@ -13,29 +13,31 @@ type Promise string
 
 // The promises.
 const (
-	Durability  Promise = "P1"
-	Snapshot    Promise = "P2"
-	Monotonic   Promise = "P3"
-	NoFallback  Promise = "P4"
-	Leases      Promise = "P5"
-	Atomicity   Promise = "P6"
-	Causality   Promise = "P7"
-	ExactSearch Promise = "P8"
-	SourceLag   Promise = "P9"
-	Isolation   Promise = "P10"
-	Pages       Promise = "pages"
-	WalkFilters Promise = "walk filters"
-	Predicates  Promise = "predicates"
-	Entities    Promise = "keys and entities"
-	Staleness   Promise = "staleness"
-	Streams     Promise = "streams"
-	Staging     Promise = "staged transactions"
-	Backfills   Promise = "backfills"
-	Retries     Promise = "backfill retries"
-	InitialLoad Promise = "initial load"
-	Restore     Promise = "restore"
-	Errors      Promise = "errors"
-	Recovery    Promise = "recovery"
+	Durability   Promise = "P1"
+	Snapshot     Promise = "P2"
+	Monotonic    Promise = "P3"
+	NoFallback   Promise = "P4"
+	Leases       Promise = "P5"
+	Atomicity    Promise = "P6"
+	Causality    Promise = "P7"
+	ExactSearch  Promise = "P8"
+	SourceLag    Promise = "P9"
+	Isolation    Promise = "P10"
+	Pages        Promise = "pages"
+	WalkFilters  Promise = "walk filters"
+	Predicates   Promise = "predicates"
+	Entities     Promise = "keys and entities"
+	Staleness    Promise = "staleness"
+	Streams      Promise = "streams"
+	Staging      Promise = "staged transactions"
+	Backfills    Promise = "backfills"
+	Retries      Promise = "backfill retries"
+	InitialLoad  Promise = "initial load"
+	Restore      Promise = "restore"
+	Errors       Promise = "errors"
+	Recovery     Promise = "recovery"
+	Vectors      Promise = "named vectors"
+	OwnDocuments Promise = "own documents"
 )
 
 // Promises lists every promise with the unit in which its checks are counted.
@@ -57,6 +59,8 @@ var Promises = []struct {
 	{WalkFilters, "searches"},
 	{Predicates, "walks and searches"},
 	{Entities, "keys, features and walks"},
+	{Vectors, "searches"},
+	{OwnDocuments, "searches and fetches"},
 	{Staleness, "reads"},
 	{Streams, "stream states"},
 	{Staging, "staged transactions, abandoned ones included"},

@@ -62,6 +62,10 @@ func (r *Recorder) buildSchema(addedColumnCount int64) *genpinv1.Schema {
 	}
 	schema := &genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: uint32(r.Dimension), Metric: r.Header.Metric}}
 	schema.UniqueKeys = r.listUniqueKeys()
+	if r.usesNotes() {
+		metric := history.GetVectorMetric(r.Header.Metric, history.VectorName)
+		schema.Vectors = []*genpinv1.VectorSchema{{Name: history.VectorName, Dimension: uint32(r.Dimension), Metric: metric}}
+	}
 	for _, name := range groupNames {
 		schema.FeatureGroups = append(schema.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: name, Columns: columns})
 	}
@@ -272,5 +276,10 @@ func (c *client) drawEvents(space keySpace, m marker) []*genpinv1.Event {
 			events = append(events, event)
 		}
 	}
-	return append(events, c.drawKeyEvents(space.formatNodeID(0, index))...)
+	if space != c.getSharedSpace() {
+		// Other clients write the same unique keys and notes, and this transaction may get no known position among theirs.
+		return events
+	}
+	events = append(events, c.drawKeyEvents(space.formatNodeID(0, index))...)
+	return c.addNoteEvents(events, m, map[string]bool{})
 }

@@ -89,6 +89,8 @@ def convert_request(request: dict[str, Any]) -> dict[str, Any]:
         query = request["documents"]
         filters = {label_filter["name"]: convert_filter(label_filter) for label_filter in query.pop("filters", [])}
         where = convert_predicate(query.pop("predicate", None))
+        if "owner" in query:
+            query["owner_id"] = convert_entity(query.pop("owner"))
         arguments["documents"] = genpin.Documents(filters=filters, where=where, **query)
     if "max_staleness" in request:
         arguments["max_staleness"] = float(request["max_staleness"].removesuffix("s"))

@@ -190,6 +190,7 @@ func (c *client) drawQueries(space keySpace) *genpinv1.GetContextRequest {
 	}
 	c.addPredicates(request)
 	c.addEntityReferences(request)
+	c.addNoteQuery(request)
 	return request
 }
 

@@ -91,7 +91,7 @@ type Recorder struct {
 type client struct {
 	*Recorder
 	random *rand.Rand
-	// predicateRandom draws predicates and the properties that they test, so that those do not shift the other choices.
+	// predicateRandom draws predicates, the properties that they test, and notes, so that those do not shift the other choices.
 	predicateRandom *rand.Rand
 	// entityRandom draws unique keys and entity references.
 	entityRandom *rand.Rand

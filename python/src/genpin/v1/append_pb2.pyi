@@ -86,7 +86,7 @@ class Transaction(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document", "mark_invalid", "put_key", "delete_key")
+    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document", "mark_invalid", "put_key", "delete_key", "put_own_document", "retract_own_document", "put_vector", "delete_vector")
     PUT_FEATURES_FIELD_NUMBER: _ClassVar[int]
     DELETE_FEATURES_FIELD_NUMBER: _ClassVar[int]
     PUT_NODE_FIELD_NUMBER: _ClassVar[int]
@@ -98,6 +98,10 @@ class Event(_message.Message):
     MARK_INVALID_FIELD_NUMBER: _ClassVar[int]
     PUT_KEY_FIELD_NUMBER: _ClassVar[int]
     DELETE_KEY_FIELD_NUMBER: _ClassVar[int]
+    PUT_OWN_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
+    RETRACT_OWN_DOCUMENT_FIELD_NUMBER: _ClassVar[int]
+    PUT_VECTOR_FIELD_NUMBER: _ClassVar[int]
+    DELETE_VECTOR_FIELD_NUMBER: _ClassVar[int]
     put_features: PutFeatures
     delete_features: DeleteFeatures
     put_node: PutNode
@@ -109,7 +113,11 @@ class Event(_message.Message):
     mark_invalid: MarkInvalid
     put_key: PutKey
     delete_key: DeleteKey
-    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ..., mark_invalid: _Optional[_Union[MarkInvalid, _Mapping]] = ..., put_key: _Optional[_Union[PutKey, _Mapping]] = ..., delete_key: _Optional[_Union[DeleteKey, _Mapping]] = ...) -> None: ...
+    put_own_document: PutOwnDocument
+    retract_own_document: RetractOwnDocument
+    put_vector: PutVector
+    delete_vector: DeleteVector
+    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ..., mark_invalid: _Optional[_Union[MarkInvalid, _Mapping]] = ..., put_key: _Optional[_Union[PutKey, _Mapping]] = ..., delete_key: _Optional[_Union[DeleteKey, _Mapping]] = ..., put_own_document: _Optional[_Union[PutOwnDocument, _Mapping]] = ..., retract_own_document: _Optional[_Union[RetractOwnDocument, _Mapping]] = ..., put_vector: _Optional[_Union[PutVector, _Mapping]] = ..., delete_vector: _Optional[_Union[DeleteVector, _Mapping]] = ...) -> None: ...
 
 class PutFeatures(_message.Message):
     __slots__ = ("entity_id", "group", "values", "packed_row")
@@ -207,6 +215,48 @@ class RetractDocument(_message.Message):
     id: str
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
+class PutOwnDocument(_message.Message):
+    __slots__ = ("owner_id", "document")
+    OWNER_ID_FIELD_NUMBER: _ClassVar[int]
+    DOCUMENT_FIELD_NUMBER: _ClassVar[int]
+    owner_id: str
+    document: PutDocument
+    def __init__(self, owner_id: _Optional[str] = ..., document: _Optional[_Union[PutDocument, _Mapping]] = ...) -> None: ...
+
+class RetractOwnDocument(_message.Message):
+    __slots__ = ("owner_id", "id")
+    OWNER_ID_FIELD_NUMBER: _ClassVar[int]
+    ID_FIELD_NUMBER: _ClassVar[int]
+    owner_id: str
+    id: str
+    def __init__(self, owner_id: _Optional[str] = ..., id: _Optional[str] = ...) -> None: ...
+
+class PutVector(_message.Message):
+    __slots__ = ("id", "owner_id", "name", "vector", "text", "text_sha256")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    OWNER_ID_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
+    TEXT_SHA256_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    owner_id: str
+    name: str
+    vector: _containers.RepeatedScalarFieldContainer[float]
+    text: str
+    text_sha256: str
+    def __init__(self, id: _Optional[str] = ..., owner_id: _Optional[str] = ..., name: _Optional[str] = ..., vector: _Optional[_Iterable[float]] = ..., text: _Optional[str] = ..., text_sha256: _Optional[str] = ...) -> None: ...
+
+class DeleteVector(_message.Message):
+    __slots__ = ("id", "owner_id", "name")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    OWNER_ID_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    owner_id: str
+    name: str
+    def __init__(self, id: _Optional[str] = ..., owner_id: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
+
 class MarkInvalid(_message.Message):
     __slots__ = ("store", "item", "row", "column", "cause")
     STORE_FIELD_NUMBER: _ClassVar[int]
@@ -290,7 +340,7 @@ class ListItemsResponse(_message.Message):
     def __init__(self, items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., shard_count: _Optional[int] = ..., marks: _Optional[_Iterable[_Union[MarkInvalid, _Mapping]]] = ...) -> None: ...
 
 class Item(_message.Message):
-    __slots__ = ("id", "group", "node_type", "edge_type", "target_id", "value_hash", "key_name")
+    __slots__ = ("id", "group", "node_type", "edge_type", "target_id", "value_hash", "key_name", "owner_id", "vector_name")
     ID_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     NODE_TYPE_FIELD_NUMBER: _ClassVar[int]
@@ -298,6 +348,8 @@ class Item(_message.Message):
     TARGET_ID_FIELD_NUMBER: _ClassVar[int]
     VALUE_HASH_FIELD_NUMBER: _ClassVar[int]
     KEY_NAME_FIELD_NUMBER: _ClassVar[int]
+    OWNER_ID_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_NAME_FIELD_NUMBER: _ClassVar[int]
     id: str
     group: str
     node_type: str
@@ -305,7 +357,9 @@ class Item(_message.Message):
     target_id: str
     value_hash: int
     key_name: str
-    def __init__(self, id: _Optional[str] = ..., group: _Optional[str] = ..., node_type: _Optional[str] = ..., edge_type: _Optional[str] = ..., target_id: _Optional[str] = ..., value_hash: _Optional[int] = ..., key_name: _Optional[str] = ...) -> None: ...
+    owner_id: str
+    vector_name: str
+    def __init__(self, id: _Optional[str] = ..., group: _Optional[str] = ..., node_type: _Optional[str] = ..., edge_type: _Optional[str] = ..., target_id: _Optional[str] = ..., value_hash: _Optional[int] = ..., key_name: _Optional[str] = ..., owner_id: _Optional[str] = ..., vector_name: _Optional[str] = ...) -> None: ...
 
 class GetStreamRequest(_message.Message):
     __slots__ = ("stream",)

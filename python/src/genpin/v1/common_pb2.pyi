@@ -65,7 +65,7 @@ class Error(_message.Message):
     def __init__(self, code: _Optional[int] = ..., reason: _Optional[str] = ..., message: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class Schema(_message.Message):
-    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "change_generations", "edge_types", "labels", "unique_keys")
+    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "change_generations", "edge_types", "labels", "unique_keys", "vectors")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
@@ -75,6 +75,7 @@ class Schema(_message.Message):
     EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
     UNIQUE_KEYS_FIELD_NUMBER: _ClassVar[int]
+    VECTORS_FIELD_NUMBER: _ClassVar[int]
     version: int
     feature_groups: _containers.RepeatedCompositeFieldContainer[FeatureGroupSchema]
     documents: DocumentSchema
@@ -84,7 +85,8 @@ class Schema(_message.Message):
     edge_types: _containers.RepeatedCompositeFieldContainer[EdgeTypeSchema]
     labels: _containers.RepeatedCompositeFieldContainer[LabelSchema]
     unique_keys: _containers.RepeatedCompositeFieldContainer[UniqueKeySchema]
-    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., change_generations: _Optional[_Iterable[int]] = ..., edge_types: _Optional[_Iterable[_Union[EdgeTypeSchema, _Mapping]]] = ..., labels: _Optional[_Iterable[_Union[LabelSchema, _Mapping]]] = ..., unique_keys: _Optional[_Iterable[_Union[UniqueKeySchema, _Mapping]]] = ...) -> None: ...
+    vectors: _containers.RepeatedCompositeFieldContainer[VectorSchema]
+    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., change_generations: _Optional[_Iterable[int]] = ..., edge_types: _Optional[_Iterable[_Union[EdgeTypeSchema, _Mapping]]] = ..., labels: _Optional[_Iterable[_Union[LabelSchema, _Mapping]]] = ..., unique_keys: _Optional[_Iterable[_Union[UniqueKeySchema, _Mapping]]] = ..., vectors: _Optional[_Iterable[_Union[VectorSchema, _Mapping]]] = ...) -> None: ...
 
 class UniqueKeySchema(_message.Message):
     __slots__ = ("name", "first_generation")
@@ -151,22 +153,42 @@ class Column(_message.Message):
     def __init__(self, name: _Optional[str] = ..., type: _Optional[_Union[ColumnType, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class DocumentSchema(_message.Message):
-    __slots__ = ("dimension", "metric", "first_generation")
+    __slots__ = ("dimension", "metric", "first_generation", "end_generation")
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     METRIC_FIELD_NUMBER: _ClassVar[int]
     FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    END_GENERATION_FIELD_NUMBER: _ClassVar[int]
     dimension: int
     metric: Metric
     first_generation: int
-    def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ...) -> None: ...
+    end_generation: int
+    def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
+
+class VectorSchema(_message.Message):
+    __slots__ = ("name", "dimension", "metric", "first_generation", "end_generation")
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    DIMENSION_FIELD_NUMBER: _ClassVar[int]
+    METRIC_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    END_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    dimension: int
+    metric: Metric
+    first_generation: int
+    end_generation: int
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class DropFromSchemaRequest(_message.Message):
-    __slots__ = ("feature_groups", "columns")
+    __slots__ = ("feature_groups", "columns", "vectors", "default_vector")
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     COLUMNS_FIELD_NUMBER: _ClassVar[int]
+    VECTORS_FIELD_NUMBER: _ClassVar[int]
+    DEFAULT_VECTOR_FIELD_NUMBER: _ClassVar[int]
     feature_groups: _containers.RepeatedScalarFieldContainer[str]
     columns: _containers.RepeatedCompositeFieldContainer[ColumnReference]
-    def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., columns: _Optional[_Iterable[_Union[ColumnReference, _Mapping]]] = ...) -> None: ...
+    vectors: _containers.RepeatedScalarFieldContainer[str]
+    default_vector: bool
+    def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., columns: _Optional[_Iterable[_Union[ColumnReference, _Mapping]]] = ..., vectors: _Optional[_Iterable[str]] = ..., default_vector: bool = ...) -> None: ...
 
 class ColumnReference(_message.Message):
     __slots__ = ("group", "name")

@@ -147,18 +147,26 @@ class Predicate(_message.Message):
     def __init__(self, all_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., any_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., none_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., property: _Optional[str] = ..., label: _Optional[str] = ..., operator: _Optional[_Union[Operator, str]] = ..., type: _Optional[_Union[ValueType, str]] = ..., values: _Optional[_Iterable[str]] = ..., from_walk: _Optional[_Union[WalkProperty, _Mapping]] = ...) -> None: ...
 
 class DocumentQuery(_message.Message):
-    __slots__ = ("vector", "k", "filters", "omit_text", "predicate")
+    __slots__ = ("vector", "k", "filters", "omit_text", "predicate", "vector_name", "ids", "owner_id", "owner")
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     K_FIELD_NUMBER: _ClassVar[int]
     FILTERS_FIELD_NUMBER: _ClassVar[int]
     OMIT_TEXT_FIELD_NUMBER: _ClassVar[int]
     PREDICATE_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_NAME_FIELD_NUMBER: _ClassVar[int]
+    IDS_FIELD_NUMBER: _ClassVar[int]
+    OWNER_ID_FIELD_NUMBER: _ClassVar[int]
+    OWNER_FIELD_NUMBER: _ClassVar[int]
     vector: _containers.RepeatedScalarFieldContainer[float]
     k: int
     filters: _containers.RepeatedCompositeFieldContainer[LabelFilter]
     omit_text: bool
     predicate: Predicate
-    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: bool = ..., predicate: _Optional[_Union[Predicate, _Mapping]] = ...) -> None: ...
+    vector_name: str
+    ids: _containers.RepeatedScalarFieldContainer[str]
+    owner_id: str
+    owner: EntityReference
+    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: bool = ..., predicate: _Optional[_Union[Predicate, _Mapping]] = ..., vector_name: _Optional[str] = ..., ids: _Optional[_Iterable[str]] = ..., owner_id: _Optional[str] = ..., owner: _Optional[_Union[EntityReference, _Mapping]] = ...) -> None: ...
 
 class LabelFilter(_message.Message):
     __slots__ = ("name", "values", "from_walk")
@@ -179,7 +187,7 @@ class WalkProperty(_message.Message):
     def __init__(self, hop: _Optional[int] = ..., property: _Optional[str] = ...) -> None: ...
 
 class GetContextResponse(_message.Message):
-    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents", "invalid_document_count", "has_applied_predicates", "keys")
+    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents", "invalid_document_count", "has_applied_predicates", "keys", "missing_vector_count")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_FIELD_NUMBER: _ClassVar[int]
     SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -192,6 +200,7 @@ class GetContextResponse(_message.Message):
     INVALID_DOCUMENT_COUNT_FIELD_NUMBER: _ClassVar[int]
     HAS_APPLIED_PREDICATES_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
+    MISSING_VECTOR_COUNT_FIELD_NUMBER: _ClassVar[int]
     generation: int
     staleness: _duration_pb2.Duration
     session_token: str
@@ -204,7 +213,8 @@ class GetContextResponse(_message.Message):
     invalid_document_count: int
     has_applied_predicates: bool
     keys: _containers.RepeatedCompositeFieldContainer[ResolvedKey]
-    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ..., has_applied_predicates: bool = ..., keys: _Optional[_Iterable[_Union[ResolvedKey, _Mapping]]] = ...) -> None: ...
+    missing_vector_count: int
+    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ..., has_applied_predicates: bool = ..., keys: _Optional[_Iterable[_Union[ResolvedKey, _Mapping]]] = ..., missing_vector_count: _Optional[int] = ...) -> None: ...
 
 class FeatureGroup(_message.Message):
     __slots__ = ("name", "written_generation", "values", "packed_row", "history_id", "term", "schema_generation", "entity_id")
@@ -263,20 +273,22 @@ class Node(_message.Message):
     def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., type: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class Document(_message.Message):
-    __slots__ = ("id", "written_generation", "score", "labels", "text", "properties")
+    __slots__ = ("id", "written_generation", "score", "labels", "text", "properties", "owner_id")
     ID_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SCORE_FIELD_NUMBER: _ClassVar[int]
     LABELS_FIELD_NUMBER: _ClassVar[int]
     TEXT_FIELD_NUMBER: _ClassVar[int]
     PROPERTIES_FIELD_NUMBER: _ClassVar[int]
+    OWNER_ID_FIELD_NUMBER: _ClassVar[int]
     id: str
     written_generation: int
     score: float
     labels: _containers.RepeatedScalarFieldContainer[str]
     text: str
     properties: _struct_pb2.Struct
-    def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., score: _Optional[float] = ..., labels: _Optional[_Iterable[str]] = ..., text: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
+    owner_id: str
+    def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., score: _Optional[float] = ..., labels: _Optional[_Iterable[str]] = ..., text: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., owner_id: _Optional[str] = ...) -> None: ...
 
 class ContextRequestBatch(_message.Message):
     __slots__ = ("requests",)
