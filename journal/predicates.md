@@ -1,4 +1,4 @@
-# Predicates (issue 32, item 1)
+# Predicates
 
 One message, `Predicate`, filters a hop's edges, a hop's nodes and documents. `internal/predicate` compiles it.
 

@@ -1,0 +1,119 @@
+# Journal
+
+Each entry records one design decision as it was made, with the options that were tried, their numbers and the wrong guesses.
+A later entry can replace an earlier one; [the architecture](../docs/architecture.md) describes the present. `bugs/` has an entry for each bug, by its id.
+
+## Order and publication
+
+- [Refusing appends early](append-refusals.md)
+- [Backfill pacing](backfill-pacing.md)
+- [Cut interval](cut-interval.md)
+- [The outbox's log: who decides, and how often it replicates](outbox-log.md)
+- [Outbox log storage: Pebble against segment files](outbox-log-storage.md)
+- [One log for an outbox node, or one partition](outbox-shared-log.md)
+- [Publication and retention in the coordinator](publication-and-retention.md)
+- [Staged transactions](staged-transactions.md)
+- [Visibility: from an append to its publication](visibility.md)
+- [Failing the reads that use a lagging source](source-lag.md)
+- [Staleness that covers a source](source-staleness.md)
+- [One replicated format version](format-version.md)
+- [A schema belongs to a generation](schema-by-generation.md)
+
+## Recovery and backups
+
+- [Numbered epochs](numbered-epochs.md)
+- [The marked backup location](marked-backup-location.md)
+- [The archive, and restoring a lost cluster](archive-and-restore.md)
+- [What a restore discards, and how it treats failures](restore-discards-and-retries.md)
+- [A cluster that has lost its disks](lost-cluster.md)
+- [Raft: fast failover without spurious elections](raft-elections.md)
+- [Recovery of Raft members](raft-recovery.md)
+- [Restarting while a member is gone](raft-pairing.md)
+- [Fencing a skipped member (K470)](raft-fence.md)
+- [Membership as a value](membership.md)
+- [A leader that cannot do its job](leadership-handover.md)
+- [One leadership policy, and timeouts from the round trip](leadership-policy.md)
+- [Replay after a failed fsync](failed-fsync.md)
+
+## Stores
+
+- [Store engine: memory-resident against Pebble](store-engine.md)
+- [Store hosts](store-hosts.md)
+- [The store replica's runtime](store-replica.md)
+- [Store checkpoints and backups](store-checkpoints.md)
+- [What a version carries, and one data model for three stores](version-tags.md)
+- [A graph in two thirds of the memory](graph-memory.md)
+- [Walks on the graph host, in bounded steps](host-walk.md)
+- [Moving shards](moving-shards.md)
+- [Bulk transfers: the initial load, shard copies and restarts](bulk-transfers.md)
+- [Disk interference](disk-interference.md)
+- [Engine faults: a dead PostgreSQL client, and Pebble on a full disk](engine-faults.md)
+- [The postgres engine's connections and state row](postgres-engine-connections.md)
+
+## Search
+
+- [Exact vector search](vector-search.md)
+- [Search on real vectors](real-vectors.md)
+- [Separating the records from the search index](record-store.md)
+- [One vector index for the shards of a host](shared-vector-index.md)
+- [Search and indexing inside a loaded replica](search-in-situ.md)
+- [Scheduling searches](search-scheduling.md)
+- [Searches right after a load](index-warm-up.md)
+- [Where a document replica keeps vectors and text](document-bodies.md)
+
+## Queries
+
+- [Predicates](predicates.md)
+- [Unique keys, and reads of several entities](unique-keys.md)
+- [Named vectors and own documents](named-vectors-and-own-documents.md)
+- [One generation through an agent's turn](mcp-turns.md)
+
+## Gateway and clients
+
+- [The gateway's loop](gateway-loop.md)
+- [Admission at the gateway](gateway-admission.md)
+- [Gateway: one event loop, paced rounds, and admission](gateway-batching.md)
+- [Gateway: confirming before or beside the fan-out](gateway-confirmation.md)
+- [Gateway: document bodies](gateway-documents.md)
+- [Which message leaves next](gateway-pacing.md)
+- [Gateway: paginating a walk](gateway-walk.md)
+- [Direct streams beside gRPC](direct-streams.md)
+- [How the Go client chooses a gateway](client-hedging.md)
+- [One client's effect on the others](client-isolation.md)
+- [The Python client on direct streams](python-client.md)
+- [Named features, JSON and Python](public-interfaces.md)
+
+## Capture and input
+
+- [Change capture from PostgreSQL](change-capture.md)
+- [Capture follows one endpoint, with a slot for each history](capture-endpoint.md)
+- [Which changes of the source need a copy](capture-without-copies.md)
+- [Resuming a copy, and leaving out what is stored](resumed-copies.md)
+- [Invalid items, and documents without a vector (K473)](invalid-items.md)
+- [One conversion of values](value-conversion.md)
+- [The end record of a pipe](pipe-end-record.md)
+
+## Measurements
+
+- [Baseline](baseline.md)
+- [Read latency at the peak](peak-latency.md)
+- [The comparison with PostgreSQL](peer-comparison.md)
+- [Comparison with the released a358601](release-comparison.md)
+- [Scaling to many machines](scaling.md)
+- [What the bug fixes cost on the main read](cost-of-bug-fixes.md)
+- [CPU of an idle cluster](idle-cpu.md)
+- [Pinning processes to CPUs](cpu-pinning.md)
+- [Process runtime: GOMAXPROCS, minimum heap and gRPC buffers](process-runtime.md)
+- [The generator's own cost](benchmark-generator.md)
+
+## Testing
+
+- [Simulating the whole cluster](simulation.md)
+- [The independent audit](audit.md)
+- [Checking every answer at full rate](benchmark-checker.md)
+- [Fault injection inside the process](fault-injection.md)
+- [Fault schedules, and what they found](fault-schedules.md)
+- [A record check of `b6b4f0a`](record-check.md)
+- [Promises of the parts that are new since a358601](promises-of-new-parts.md)
+- [Adapted reproductions, and a check of changed tests](adapted-reproductions.md)
+- [Leads that did not become bugs](leads.md)
