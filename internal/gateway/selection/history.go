@@ -77,17 +77,22 @@ func (t *Tracker) checkTokenHistory(pin *Pin) *apierror.Error {
 func (t *Tracker) checkTokenAncestry(pin *Pin) *apierror.Error {
 	switch {
 	case t.lineage.HasSkipped(pin.Session):
-		return newDiscardedError("session_token", pin.Session)
+		return newSkippedError(pin, "session_token", pin.Session)
 	case t.lineage.HasSkipped(pin.Lease):
-		return newDiscardedError("lease_token or walk.page_token", pin.Lease)
+		return newSkippedError(pin, "lease_token or walk.page_token", pin.Lease)
 	}
 	if index := slices.IndexFunc(pin.EarlierSessions, t.lineage.HasSkipped); index >= 0 {
-		return newDiscardedError("session_token", pin.EarlierSessions[index])
+		return newSkippedError(pin, "session_token", pin.EarlierSessions[index])
 	}
 	return nil
 }
 
-func newDiscardedError(field string, generation uint64) *apierror.Error {
+// newSkippedError calls generation discarded, unless the read's confirmation is below it. A rollback may then have
+// discarded the known lineage instead, and generation may still be published.
+func newSkippedError(pin *Pin, field string, generation uint64) *apierror.Error {
+	if pin.isConfirmed && pin.confirmed < generation {
+		return newUnpublishedError(generation, pin.confirmed)
+	}
 	return apierror.New(apierror.HistoryMismatch,
 		"%s holds generation %d, which a rollback of the cluster's disks has discarded; start again without the token", field, generation)
 }

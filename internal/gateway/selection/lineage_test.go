@@ -110,6 +110,12 @@ func TestTokenIsRefusedOnlyByAConfirmedLineage(t *testing.T) {
 	action, _, _ := tracker.Select(withoutCoordinators, 0, true)
 	require.Equal(t, Fail, action)
 
+	// The coordinators have not yet published anything of the new epoch.
+	tracker.confirmGeneration(10, nil)
+	pins[0].Confirm(10)
+	_, _, err := tracker.Select(pins[0], 0, true)
+	require.Equal(t, apierror.GenerationNotPublished, err.Reason)
+
 	tracker.confirmGeneration(first, current)
 	for _, pin := range pins {
 		pin.Confirm(first)

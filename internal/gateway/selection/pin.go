@@ -124,7 +124,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 	case pin.Lease <= t.published, isTrusted:
 		return Proceed, pin.Lease, nil
 	case pin.isConfirmed:
-		return Fail, 0, t.newUnpublishedError(pin.Lease)
+		return Fail, 0, newUnpublishedError(pin.Lease, t.published)
 	}
 	return AwaitConfirmation, 0, nil
 }
@@ -227,16 +227,16 @@ func (t *Tracker) ExplainTimeout(pin *Pin, isAwaitingConfirmation bool) *apierro
 	case t.published == 0 && t.isClosed:
 		return newClosedError()
 	}
-	return t.addBlocker(t.newUnpublishedError(max(pin.Session, t.published+1)))
+	return t.addBlocker(newUnpublishedError(max(pin.Session, t.published+1), t.published))
 }
 
 func newClosedError() *apierror.Error {
 	return apierror.New(apierror.ClusterClosed, "the cluster is in its initial load; reads work once OpenCluster has been called")
 }
 
-func (t *Tracker) newUnpublishedError(generation uint64) *apierror.Error {
-	return apierror.New(apierror.GenerationNotPublished, "generation %d is not published; the newest is %d", generation, t.published).
-		WithGenerations(generation, t.published)
+func newUnpublishedError(generation, published uint64) *apierror.Error {
+	return apierror.New(apierror.GenerationNotPublished, "generation %d is not published; the newest is %d", generation, published).
+		WithGenerations(generation, published)
 }
 
 func (t *Tracker) newStalenessError(pin *Pin, generation uint64, now time.Duration) *apierror.Error {
