@@ -76,7 +76,7 @@ func drawCluster(random *rand.Rand) audit.LocalOptions {
 		LeaseTTL:           6 * time.Second,
 		FaultInterval:      time.Duration(pickNumber(2, 3, 4)) * time.Second,
 		LostMemberFraction: 0.1,
-		WrongDisksFraction: 0.15,
+		WrongDisksFraction: 0.2,
 		SingleFaultCount:   1,
 	}
 	local.Shape.OutboxSetCount = pickNumber(1, 1, 1, 2)

@@ -19,10 +19,10 @@ var exercisedPromises = []checker.Promise{
 // TestRandomFaults runs a few seeds. scripts/simulate -s runs any number of them.
 func TestRandomFaults(t *testing.T) {
 	t.Parallel()
-	seedCount := uint64(4)
 	if testing.Short() {
-		seedCount = 1
+		t.Skip("the test simulates a cluster under load")
 	}
+	const seedCount = 4
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()

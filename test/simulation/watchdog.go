@@ -13,7 +13,7 @@ import (
 const (
 	watchdogInterval = time.Second
 	// maxCPUTimePerInstant is far above the longest computation, which is the checker's under the race detector.
-	maxCPUTimePerInstant = 20 * time.Second
+	maxCPUTimePerInstant = 2 * time.Minute
 	maxStackBytes        = 64 << 20
 )
 

@@ -22,16 +22,24 @@ func (d *domain) runWrongDisksEpisode(ctx, load context.Context) error {
 	// The outbox and the coordinators detect each other's wrong disks, so only one group at a time has them.
 	d.wrongDisksMutex.Lock()
 	defer d.wrongDisksMutex.Unlock()
+	isOutbox := d.nodes[0].Role == cluster.RoleOutbox
+	if !isOutbox && d.random.IntN(2) == 0 {
+		return d.runColdStartOnOldDisks(ctx, load)
+	}
 	defer d.beginEpisode(1)()
 	nodes := slices.Clone(d.nodes)
 	d.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-	majority := nodes[:len(nodes)/2+1]
+	majority, minority := nodes[:len(nodes)/2+1], nodes[len(nodes)/2+1:]
 	var err error
 	switch d.random.IntN(4) {
 	case 0:
 		err = d.rollBackMajority(ctx, majority)
 	case 1:
-		err = d.mountWrongDisks(ctx, load, "missing mount on a majority", majority, false)
+		// Coordinators resume from a minority, after which the returning disks would contradict one that was behind.
+		if isOutbox {
+			err = errors.Join(applyToNodes(minority, d.Injector.Kill), d.waitForPublication(ctx))
+		}
+		err = errors.Join(err, d.mountWrongDisks(ctx, load, "missing mount on a majority", majority, false))
 	case 2:
 		err = d.mountWrongDisks(ctx, load, "missing mount on a group", nodes, false)
 	case 3:
@@ -41,6 +49,30 @@ func (d *domain) runWrongDisksEpisode(ctx, load context.Context) error {
 		return fmt.Errorf("wrong disks on the group of %s: %w", nodes[0].Name, err)
 	}
 	return d.waitForRecovery(ctx)
+}
+
+// runColdStartOnOldDisks cuts the power of every node, and gives the domain's nodes old disks for good. The nodes then
+// start one by one, so that some of those that could contradict the old disks are still down.
+func (d *domain) runColdStartOnOldDisks(ctx, load context.Context) error {
+	defer d.beginEpisode(allEpisodes)()
+	if err := d.copyOldDisks(ctx, d.nodes); err != nil {
+		return err
+	}
+	// Clients must have seen the generations that the copies lack.
+	_ = wait.Sleep(load, catchUpDuration)
+	d.recordFault("cold start with old disks on a group", d.nodes[0].Name)
+	others := d.Config.ListNodes()
+	errs := []error{
+		applyToNodes(others, d.Injector.Kill),
+		applyToNodes(d.nodes, func(name string) error { return d.Injector.RestoreDisk(name, "") }),
+		applyToNodes(d.nodes, d.Injector.Start),
+	}
+	d.random.Shuffle(len(others), func(a, b int) { others[a], others[b] = others[b], others[a] })
+	for _, node := range others {
+		errs = append(errs, d.Injector.Start(node.Name))
+		_ = wait.Sleep(load, drawDuration(d.random, d.Interval/8))
+	}
+	return errors.Join(append(errs, d.waitForNodes(ctx, others))...)
 }
 
 // rollBackMajority gives nodes old disks for good. The last of them ends only after the others have been down for a
@@ -61,7 +93,8 @@ func (d *domain) rollBackMajority(ctx context.Context, nodes []*cluster.Node) er
 	)
 }
 
-// mountWrongDisks runs nodes on old or empty disks for a while, and then on their own again.
+// mountWrongDisks runs nodes on old or empty disks for a while, and then on their own again. The other
+// members of their group run meanwhile.
 func (d *domain) mountWrongDisks(ctx, load context.Context, kind string, nodes []*cluster.Node, isOld bool) error {
 	if isOld {
 		if err := d.copyOldDisks(ctx, nodes); err != nil {
@@ -85,7 +118,7 @@ func (d *domain) mountWrongDisks(ctx, load context.Context, kind string, nodes [
 			errs = append(errs, d.Injector.RestoreDisk(node.Name, ""))
 		}
 	}
-	errs = append(errs, applyToNodes(nodes, d.Injector.Start))
+	errs = append(errs, applyToNodes(d.nodes, d.Injector.Start))
 	if isWholeSet {
 		// A set that has lost all of its disks exits instead of starting a new history.
 		for _, node := range nodes {
