@@ -198,6 +198,10 @@ func Parse(path string, content []byte) (*File, error) {
 	if null := findNullName(&document, ""); null != nil {
 		return nil, fmt.Errorf("%s:%d: %s is YAML's null value; write %[3]q in quotes if it is a name, or else remove it", path, null.Line, null.Value)
 	}
+	if key := findNullOwner(&document); key != nil {
+		return nil, fmt.Errorf("%s:%d: owner has no value; give it a template in quotes, "+
+			"or remove it if every reader may see these documents", path, key.Line)
+	}
 	if !namePattern.MatchString(file.Name) {
 		return nil, fmt.Errorf("%s: name %q must have 1 to 63 lowercase letters, digits or underscores", path, file.Name)
 	}
@@ -253,6 +257,21 @@ func findNullName(node *yaml.Node, key string) *yaml.Node {
 		}
 		if null := findNullName(child, childKey); null != nil {
 			return null
+		}
+	}
+	return nil
+}
+
+// findNullOwner returns the first key "owner" within node whose value is null. The decoder would treat it as absent,
+// and so make own documents shared.
+func findNullOwner(node *yaml.Node) *yaml.Node {
+	for index, child := range node.Content {
+		isOwnerKey := node.Kind == yaml.MappingNode && index%2 == 0 && child.Value == "owner"
+		if isOwnerKey && node.Content[index+1].ShortTag() == "!!null" {
+			return child
+		}
+		if key := findNullOwner(child); key != nil {
+			return key
 		}
 	}
 	return nil

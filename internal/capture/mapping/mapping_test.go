@@ -85,6 +85,17 @@ func TestUnquotedNullIsRefusedAsAName(t *testing.T) {
 	}
 }
 
+// Read as an absent owner, each of these would show every customer's documents to all others.
+func TestOwnerWithoutAValueIsRefused(t *testing.T) {
+	const prefix = "tables:\n- table: t\n  documents:\n  - id: '{id}'\n    text: body\n    owner: "
+	for _, value := range []string{"", "null", "~", "#{customer_id}"} {
+		_, err := mapping.Parse("m.yaml", []byte(prefix+value))
+		assert.ErrorContains(t, err, "m.yaml:6: owner has no value", value)
+	}
+	_, err := mapping.Parse("m.yaml", []byte(prefix+"'#{customer_id}'"))
+	assert.NoError(t, err)
+}
+
 // newBinding binds mappings to a table with the columns id and value.
 func newBinding(t *testing.T, mappings string, valueType mapping.Type, onInvalid func(string, error)) *mapping.Binding {
 	file, err := mapping.Parse("m.yaml", []byte("tables: [{table: t, "+mappings+"}]"))
