@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/predicate"
 )
 
 // contextStyle adapts the text form of a response to its reader.
@@ -129,9 +130,11 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 		fromFlags.Features = &f.features
 	}
 	if command.Flags().Changed("owner-hop") {
-		f.documents.Owner = &genpinv1.EntityReference{WalkHop: &f.ownerHop}
+		f.documents.Owner = f.getOwnerReference(id)
 	}
-	if f.walk.SizeVT() > 0 || f.omitsFeatures || f.documents.Owner != nil {
+	// The file of --request has its own walk, which ID must not change.
+	isWalkImplied := f.requestPath == "" && usesWalk(&f.documents)
+	if f.walk.SizeVT() > 0 || f.omitsFeatures || isWalkImplied {
 		f.entities.completeWalkQuery(&f.walk, id)
 		fromFlags.Walk = &f.walk
 	}
@@ -155,6 +158,27 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 		return nil, errors.New("nothing to read: expected an ID, --vector, --document or --request")
 	}
 	return request, nil
+}
+
+// getOwnerReference returns the owner that --owner-hop names. Hop 0 is the entity itself, even if it has no node.
+func (f *readFlags) getOwnerReference(id string) *genpinv1.EntityReference {
+	hasEntity := id != "" || f.entities.key != nil
+	if f.ownerHop == 0 && f.walk.StartNodeId == "" && hasEntity {
+		return &genpinv1.EntityReference{Id: id, Key: f.entities.key}
+	}
+	return &genpinv1.EntityReference{WalkHop: &f.ownerHop}
+}
+
+// usesWalk reports whether query takes values or its owner from the walk.
+func usesWalk(query *genpinv1.DocumentQuery) bool {
+	isUsed := query.Owner != nil && query.Owner.WalkHop != nil
+	for _, filter := range query.Filters {
+		isUsed = isUsed || filter.FromWalk != nil
+	}
+	predicate.VisitComparisons(query.Predicate, func(comparison *genpinv1.Predicate) {
+		isUsed = isUsed || comparison.FromWalk != nil
+	})
+	return isUsed
 }
 
 func (f *readFlags) completeDocumentQuery() error {
