@@ -195,7 +195,7 @@ func (p *answerParser) parseStep(fields fieldReader) {
 
 func (p *answerParser) parseDocument(fields fieldReader) {
 	var id, ownerID, text []byte
-	var writtenGeneration, labelsDigest uint64
+	var writtenGeneration, labelsDigest, propertiesDigest uint64
 	var score float32
 	for fields.next() {
 		switch fields.tag {
@@ -209,6 +209,8 @@ func (p *answerParser) parseDocument(fields fieldReader) {
 			labelsDigest = extendDigest(labelsDigest, hashBytes(fields.bytes))
 		case 5<<tagShift | bytesType:
 			text = fields.bytes
+		case 7<<tagShift | bytesType:
+			propertiesDigest = parsePropertiesDigest(fields.enter())
 		case 8<<tagShift | bytesType:
 			ownerID = fields.bytes
 		}
@@ -217,14 +219,27 @@ func (p *answerParser) parseDocument(fields fieldReader) {
 	isValid = isValid && int(key.Index()) < p.dataset.GetDocumentIDCount()
 	if len(ownerID) > 0 {
 		key, isValid = source.ParseID(source.KindOwnDocument, string(id))
-		isValid = isValid && key.Ordinal() < p.dataset.Profile.OwnDocumentsPerCustomer &&
+		isValid = isValid && key.Ordinal() < p.dataset.GetOwnDocumentIDCount(p.customer) &&
 			key.Index() == p.customer && source.NewKey(source.KindCustomer, p.customer, 0, 0).HasID(string(ownerID))
 	}
 	if !isValid {
 		p.fail("unknown document %q, or one of another owner, %q", id, ownerID)
 	}
-	p.documents = append(p.documents, item{key, writtenGeneration, extendDigest(labelsDigest, hashBytes(text))})
+	digest := extendDigest(labelsDigest, hashBytes(text)) + propertiesDigest
+	p.documents = append(p.documents, item{key, writtenGeneration, digest})
 	p.scores = append(p.scores, score)
+}
+
+// parsePropertiesDigest returns the sum of digestProperty over a google.protobuf.Struct of strings.
+func parsePropertiesDigest(fields fieldReader) (digest uint64) {
+	for fields.next() {
+		if fields.tag == 1<<tagShift|bytesType {
+			var entry parsedProperties
+			entry.parseEntry(fields.enter())
+			digest += digestProperty(hashBytes(entry.otherName), hashBytes(entry.otherText))
+		}
+	}
+	return digest
 }
 
 type parsedNode struct {

@@ -57,8 +57,7 @@ type documentSummary struct {
 	norm                      float64
 	digest, digestWithoutText uint64
 	vector                    source.VectorID
-	model                     int
-	hasExcludedCategory       bool
+	attributes                source.Attributes
 }
 
 func (c *comparer) summarizeDocument(key source.Key, stamp source.Stamp) *documentSummary {
@@ -73,13 +72,12 @@ func (c *comparer) summarizeDocument(key source.Key, stamp source.Stamp) *docume
 	document := dataset.GetDocument(key, stamp)
 	dataset.FillVector(c.scratchVector, document.Vector)
 	*summary = documentSummary{
-		stamp:               stamp,
-		norm:                math.Sqrt(computeDot(c.scratchVector, c.scratchVector)),
-		digest:              digestDocument(document.Text, document.Labels[:]),
-		digestWithoutText:   digestDocument("", document.Labels[:]),
-		vector:              document.Vector,
-		model:               document.Model,
-		hasExcludedCategory: document.Labels[0] == source.ExcludedCategory,
+		stamp:             stamp,
+		norm:              math.Sqrt(computeDot(c.scratchVector, c.scratchVector)),
+		digest:            digestDocument(&document, document.Text),
+		digestWithoutText: digestDocument(&document, ""),
+		vector:            document.Vector,
+		attributes:        document.Attributes,
 	}
 	return summary
 }
@@ -116,7 +114,7 @@ func (c *comparer) prefetchDocuments() {
 		}
 		entry := &c.model.documents.newestByIndex[hit.key.Index()]
 		summary := &c.documents[hit.key.Index()]
-		c.prefetchedSum += entry.generation + uint64(entry.links[len(linkStrides)-1]) + uint64(summary.stamp) + uint64(summary.model)
+		c.prefetchedSum += entry.generation + uint64(entry.links[len(linkStrides)-1]) + uint64(summary.stamp) + uint64(summary.vector.Topic)
 	}
 }
 
@@ -212,9 +210,6 @@ func (c *comparer) compareWalk() *mismatch {
 			}
 		}
 	}
-	if !o.query.HasFilter && !o.query.HasPredicates {
-		o.modelMask = allModels
-	}
 	if len(o.steps) > 2*source.PageSize {
 		return &mismatch{"P2", fmt.Sprintf("a page has %d steps: expected at most %d", len(o.steps)/2, source.PageSize)}
 	}
@@ -252,17 +247,18 @@ func (c *comparer) compareDocuments() *mismatch {
 		return nil
 	}
 	fillUnitVector(c.queryVector, c.scratchVector, dataset, o.query.Vector)
+	possibleModels := o.modelMask
+	if o.isModelMaskUnknown {
+		possibleModels = allModels
+	}
 	for i, hit := range o.documents {
 		expected := c.resolve(hit.key)
 		if !c.matches(expected, hit) {
 			return c.diagnose(expected)
 		}
 		document := c.summarizeDocument(hit.key, expected.stamp)
-		if o.query.HasPredicates && document.hasExcludedCategory {
-			return &mismatch{"P8", fmt.Sprintf("%v has the label %s, which the predicate excludes", hit.key, source.ExcludedCategory)}
-		}
-		if !o.isModelMaskUnknown && o.modelMask>>document.model&1 == 0 {
-			return &mismatch{"P8", fmt.Sprintf("%v has model %d, which the walk's filter excludes", hit.key, document.model)}
+		if !dataset.MatchesDocument(&o.query, possibleModels, document.attributes) {
+			return &mismatch{"P8", fmt.Sprintf("%v has %+v, which the filters exclude", hit.key, document.attributes)}
 		}
 		score := dataset.ComputeDot(c.queryVector, document.vector) / document.norm
 		if !(math.Abs(score-float64(o.scores[i])) <= scoreTolerance) {
@@ -278,7 +274,7 @@ func (c *comparer) compareDocuments() *mismatch {
 // findMissingOwnDocument reports an own document that ranks before the last hit, but is not a hit.
 func (c *comparer) findMissingOwnDocument() *mismatch {
 	o := c.observation
-	for ordinal := range c.model.dataset.Profile.OwnDocumentsPerCustomer {
+	for ordinal := range c.model.dataset.GetOwnDocumentIDCount(o.query.Customer) {
 		key := source.NewKey(source.KindOwnDocument, o.query.Customer, ordinal, 0)
 		_, isHit := findItem(o.documents, key)
 		expected := c.resolve(key)
@@ -286,7 +282,7 @@ func (c *comparer) findMissingOwnDocument() *mismatch {
 			continue
 		}
 		document := c.summarizeDocument(key, expected.stamp)
-		isExcluded := o.query.HasPredicates && document.hasExcludedCategory || o.modelMask>>document.model&1 == 0
+		isExcluded := !c.model.dataset.MatchesDocument(&o.query, o.modelMask, document.attributes)
 		score := c.model.dataset.ComputeDot(c.queryVector, document.vector) / document.norm
 		if !isExcluded && (len(o.documents) < source.K || score > float64(o.scores[source.K-1])+scoreTolerance) {
 			return &mismatch{"P8", fmt.Sprintf("%v with score %v is missing from %d hits", key, score, len(o.documents))}

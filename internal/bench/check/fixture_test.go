@@ -118,11 +118,13 @@ func (s snapshot) search(query *genpinv1.DocumentQuery, steps []*genpinv1.WalkSt
 			dot, queryNorm, documentNorm = dot+a*b, queryNorm+a*a, documentNorm+b*b
 		}
 		document := &genpinv1.Document{Id: put.Id, WrittenGeneration: stored.generation, Score: float32(dot / math.Sqrt(queryNorm*documentNorm)), Labels: put.Labels}
+		document.Properties = put.Properties
 		document.OwnerId = stored.GetPutOwnDocument().GetOwnerId()
 		if !query.OmitText {
 			document.Text = put.Text
 		}
-		if isMatch && predicatetest.Match(query.Predicate, predicatetest.Item{Labels: put.Labels, WalkNodes: walkNodes}) {
+		item := predicatetest.Item{Properties: put.Properties, Labels: put.Labels, WalkNodes: walkNodes}
+		if isMatch && predicatetest.Match(query.Predicate, item) {
 			documents = append(documents, document)
 		}
 	}

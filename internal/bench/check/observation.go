@@ -28,7 +28,7 @@ type observation struct {
 	items                             []item
 	features, start, steps, documents []item
 	scores                            []float32
-	// modelMask is the set of device models that documents may have. It is 0 if uncertain writes leave it open, and
+	// modelMask is the set of the device models of the walk. It is 0 if uncertain writes leave it open, and
 	// isModelMaskUnknown is then set. The comparison sets both.
 	modelMask          uint64
 	isModelMaskUnknown bool
@@ -57,11 +57,20 @@ func hashBytes(data []byte) uint64 {
 
 func extendDigest(digest, hash uint64) uint64 { return digest*31 + hash }
 
-func digestDocument(text string, labels []string) (digest uint64) {
-	for _, label := range labels {
+// digestProperty is summed over the properties of a document, which have no order. Exchanging values changes the sum.
+func digestProperty(nameHash, valueHash uint64) uint64 { return (nameHash | 1) * valueHash }
+
+// digestDocument returns the digest of an answer's document that has the given text.
+func digestDocument(document *source.Document, text string) (digest uint64) {
+	for _, label := range document.Labels {
 		digest = extendDigest(digest, hashString(label))
 	}
-	return extendDigest(digest, hashString(text))
+	digest = extendDigest(digest, hashString(text))
+	if document.Language != "" {
+		digest += digestProperty(hashString(source.LanguageName), hashString(document.Language))
+		digest += digestProperty(hashString(source.PublishedName), hashString(document.Published))
+	}
+	return digest
 }
 
 func findItem(items []item, key source.Key) (found item, exists bool) {

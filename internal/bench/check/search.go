@@ -78,8 +78,7 @@ func (c *Checker) checkDocumentRank(key source.Key, samples []*sampledSearch, un
 		document := dataset.GetDocument(key, found.stamp)
 		fillUnitVector(unit, scratch, dataset, document.Vector)
 		for _, sample := range visibleTo {
-			isExcluded := sample.query.HasPredicates && document.Labels[0] == source.ExcludedCategory
-			if isExcluded || sample.modelMask>>document.Model&1 == 0 {
+			if !dataset.MatchesDocument(&sample.query, sample.modelMask, document.Attributes) {
 				continue
 			}
 			score := computeDot(sample.vector, unit)

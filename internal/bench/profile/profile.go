@@ -57,6 +57,10 @@ type Profile struct {
 	DocumentCount           int `yaml:"document_count"`
 	// OwnDocumentsPerCustomer is the number of ids of each customer's own documents. If it is not 0, every search has an owner.
 	OwnDocumentsPerCustomer int `yaml:"own_documents_per_customer"`
+	// OwnerCount, unless 0, gives own documents only to the customers with a lower index.
+	OwnerCount int `yaml:"owner_count"`
+	// DocumentProperties gives documents a language and a date, which the reads with predicates then select.
+	DocumentProperties bool `yaml:"document_properties"`
 	// VectorName, unless empty, makes the documents have a named vector instead of the default one.
 	VectorName   string `yaml:"vector_name"`
 	Dimension    int    `yaml:"dimension"`
@@ -258,6 +262,7 @@ func (p *Profile) validate() error {
 		checkRange("large_account_count", p.LargeAccountCount, 0, (p.CustomerCount-1)/max(p.LargeAccountRankStep, 1)),
 		checkRange("large_account_rank_step", p.LargeAccountRankStep, min(p.LargeAccountCount, 1), maxCustomerCount),
 		checkRange("large_account_device_count", p.LargeAccountDeviceCount, 4*min(p.LargeAccountCount, 1), maxDeviceCount),
+		checkRange("owner_count", p.OwnerCount, 0, maxCustomerCount),
 		checkRange("own_documents_per_customer", p.OwnDocumentsPerCustomer, 0, maxOwnDocumentCount),
 		checkRange("document_count", p.DocumentCount, 1, maxDocumentCount),
 		checkRange("dimension", p.Dimension, 2, 4096),

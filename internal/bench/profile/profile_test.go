@@ -27,7 +27,9 @@ func writeVectorSet(t *testing.T, documents ...[]float32) string {
 }
 
 func TestEmbeddedProfilesAreValid(t *testing.T) {
-	require.ElementsMatch(t, []string{"full", "local", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "smoke"}, ListNames())
+	require.ElementsMatch(t, []string{
+		"assistant", "full", "local", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "smoke",
+	}, ListNames())
 	for _, name := range ListNames() {
 		_, err := Load(name)
 		if name == "local-real" {
@@ -89,5 +91,5 @@ func TestLoadNamesInvalidInput(t *testing.T) {
 		require.ErrorContains(t, err, expected)
 	}
 	_, err := Load("absent")
-	require.ErrorContains(t, err, `profile is "absent": expected a file or one of full, `)
+	require.ErrorContains(t, err, `profile is "absent": expected a file or one of assistant, `)
 }

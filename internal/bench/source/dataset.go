@@ -77,6 +77,14 @@ func (d *Dataset) GetMaxDeviceCount(customer uint32, contract int) int {
 // GetDocumentIDCount returns the number of document ids. Four fifths of them exist at any time.
 func (d *Dataset) GetDocumentIDCount() int { return d.Profile.DocumentCount * 5 / 4 }
 
+// GetOwnDocumentIDCount returns the number of ids of the own documents of customer.
+func (d *Dataset) GetOwnDocumentIDCount(customer uint32) int {
+	if ownerCount := d.Profile.OwnerCount; ownerCount > 0 && int(customer) >= ownerCount {
+		return 0
+	}
+	return d.Profile.OwnDocumentsPerCustomer
+}
+
 // getPresenceShare returns the probability that an optional contract or device exists.
 func (d *Dataset) getPresenceShare(node Key) float64 {
 	switch {
@@ -145,8 +153,10 @@ func DescribeNode(kind Kind, revision uint64) (nodeType, property, value string)
 type Document struct {
 	Text   string
 	Labels [2]string
-	Model  int
 	Vector VectorID
+	// Language and Published are the document's properties, or empty.
+	Language, Published string
+	Attributes
 }
 
 // getDocumentTopic returns the topic of the shared document with index, and of the own documents of that customer.
@@ -159,11 +169,12 @@ func (d *Dataset) GetDocument(key Key, stamp Stamp) Document {
 	random := d.NewRandom(uint64(key), uint64(stamp))
 	length := d.Profile.MinTextBytes + random.IntN(d.Profile.MaxTextBytes-d.Profile.MinTextBytes+1)
 	document := Document{
-		Text:   d.corpus[random.IntN(textOffsetCount):][:length],
-		Model:  random.IntN(ModelCount),
-		Vector: VectorID{Topic: d.getDocumentTopic(key.Index())},
+		Text:       d.corpus[random.IntN(textOffsetCount):][:length],
+		Attributes: Attributes{model: uint8(random.IntN(ModelCount))},
+		Vector:     VectorID{Topic: d.getDocumentTopic(key.Index())},
 	}
-	document.Labels = [2]string{categoryLabels[random.IntN(len(categoryLabels))], modelLabels[document.Model]}
+	document.Labels = [2]string{categoryLabels[random.IntN(len(categoryLabels))], modelLabels[document.model]}
+	document.hasExcludedCategory = document.Labels[0] == excludedCategory
 	// The initial load of a real set has its vectors unchanged.
 	isExact := stamp == 0
 	if d.Profile.Vectors == nil {
@@ -171,6 +182,9 @@ func (d *Dataset) GetDocument(key Key, stamp Stamp) Document {
 	}
 	if !isExact {
 		document.Vector.Noise = random.Uint64()
+	}
+	if d.Profile.DocumentProperties {
+		document.drawProperties(key, &random)
 	}
 	return document
 }

@@ -56,6 +56,7 @@ func (d *Dataset) BuildEvents(writes []Write) []*genpinv1.Event {
 func (d *Dataset) setDocumentPut(event *genpinv1.Event, write Write) []*genpinv1.Event {
 	document := d.GetDocument(write.Key, write.Stamp)
 	put := &genpinv1.PutDocument{Id: write.Key.FormatID(), Text: document.Text, Labels: document.Labels[:]}
+	put.Properties = document.buildProperties()
 	event.Change = &genpinv1.Event_PutDocument{PutDocument: put}
 	ownerID := write.Key.FormatOwnerID()
 	if ownerID != "" {
@@ -134,8 +135,7 @@ type Query struct {
 	HasDocuments bool
 	// HasFilter restricts the documents to the models of the walk's devices.
 	HasFilter bool
-	// HasPredicates leaves out the nodes that IsFilteredOut names, restricts the documents as HasFilter does, and
-	// excludes those of ExcludedCategory.
+	// HasPredicates leaves out the nodes that IsFilteredOut names, and the documents that MatchesDocument rejects.
 	HasPredicates bool
 	// HasKey names the customer by its unique key.
 	HasKey   bool
@@ -184,7 +184,7 @@ func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetC
 	buffer.walk = genpinv1.WalkQuery{StartNodeId: id, EdgeTypes: walkEdgeTypes}
 	buffer.request = genpinv1.GetContextRequest{Walk: &buffer.walk}
 	if query.HasPredicates {
-		buffer.walk.Filters = hopFilters
+		buffer.walk.Filters = d.getHopFilters()
 	}
 	if query.HasFeatures {
 		buffer.features = genpinv1.FeatureQuery{EntityId: id, Packed: true}
@@ -198,7 +198,7 @@ func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetC
 			buffer.documents.OwnerId = id
 		}
 		if query.HasPredicates {
-			buffer.documents.Predicate = documentPredicate
+			buffer.documents.Predicate = d.getDocumentPredicate(query.Customer)
 		}
 		if query.HasFilter {
 			buffer.documents.Filters = modelFilters

@@ -80,7 +80,9 @@ func (d *Dataset) GenerateTransaction(writes []Write, stream int, sequence uint6
 	}
 	if p.OwnDocumentsPerCustomer > 0 && b.random.Float64() < ownDocumentShare {
 		key := NewKey(KindOwnDocument, d.drawWrittenCustomer(&b.random), b.random.IntN(p.OwnDocumentsPerCustomer), 0)
-		b.add(key, b.random.Float64() < retractionShare)
+		if key.Ordinal() < d.GetOwnDocumentIDCount(key.Index()) {
+			b.add(key, b.random.Float64() < retractionShare)
+		}
 	}
 	return b.writes
 }
@@ -162,7 +164,7 @@ func (d *Dataset) AppendInitialCustomer(writes []Write, customer uint32) []Write
 		writes = append(writes, Write{Key: NewKey(KindFeatures, customer, group, 0)})
 	}
 	writes = append(writes, Write{Key: NewKey(KindCustomer, customer, 0, 0)})
-	for ordinal := range d.Profile.OwnDocumentsPerCustomer {
+	for ordinal := range d.GetOwnDocumentIDCount(customer) {
 		writes = append(writes, Write{Key: NewKey(KindOwnDocument, customer, ordinal, 0)})
 	}
 	appendLink := func(node Key) {

@@ -33,6 +33,10 @@ func (d *Dataset) BuildInitialEvents(writes []Write) []*genpinv1.Event {
 func replaceIDsByKey(request *genpinv1.GetContextRequest, customer uint32) {
 	request.Walk.StartNodeId = ""
 	request.Walk.StartKey = NewPhoneKey(customer)
+	if request.Documents.GetOwnerId() != "" {
+		request.Documents.OwnerId = ""
+		request.Documents.Owner = &genpinv1.EntityReference{Key: request.Walk.StartKey}
+	}
 	if request.Features != nil {
 		request.Features.EntityId = ""
 		request.Features.Entities = []*genpinv1.EntityReference{{Key: request.Walk.StartKey}}
