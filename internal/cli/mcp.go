@@ -20,6 +20,7 @@ type mcpFlags struct {
 	embeddingURL    string
 	embeddingModel  string
 	embeddingPrefix string
+	vectorName      string
 	description     string
 	maxResultBytes  uint
 }
@@ -40,6 +41,8 @@ func newMCPCommand() *cobra.Command {
 	flags.StringVar(&options.embeddingModel, "embedding-model", "", "the model that computed the documents' vectors")
 	flags.StringVar(&options.embeddingPrefix, "embedding-prefix", "",
 		`text that the model expects before a query, such as "query: "`)
+	flags.StringVar(&options.vectorName, "vector-name", "",
+		"the named vector that the model computed (default: the vector that has no name)")
 	flags.StringVar(&options.description, "description", "",
 		"tells the agent what the schema does not, such as the properties of nodes and documents")
 	flags.UintVar(&options.maxResultBytes, "max-result-bytes", 50_000, "refuse a call whose result is larger")

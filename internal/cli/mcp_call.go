@@ -66,14 +66,21 @@ func (t *contextTool) buildRequest(ctx context.Context, input toolInput) (*genpi
 		return nil, err
 	}
 	request, err := flags.buildRequest(t.invocation.command, input.ID)
-	if err != nil || input.Search == "" {
-		return request, err
+	if err != nil {
+		return nil, err
+	}
+	if input.OwnDocuments {
+		request.Documents.Owner = &genpinv1.EntityReference{Id: input.ID, Key: flags.entities.key}
+	}
+	if input.Search == "" {
+		return request, nil
 	}
 	if t.embedder == nil {
 		return nil, errors.New("search is unavailable, because the server has no --embedding-url")
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.invocation.timeout)
 	defer cancel()
+	request.Documents.VectorName = t.options.vectorName
 	request.Documents.Vector, err = t.embedder.EmbedText(ctx, t.options.embeddingPrefix+input.Search)
 	return request, err
 }

@@ -43,6 +43,7 @@ func (t *contextTool) buildDefinition() (*mcp.Tool, error) {
 	properties["turn"].MinLength = new(1)
 	properties["turn"].MaxLength = new(maxTurnNameLength)
 	properties["search"].MaxLength = new(maxSearchLength)
+	properties["document_ids"].MaxItems = new(maxToolDocumentCount)
 	properties["k"].Maximum = new(float64(maxToolDocumentCount))
 
 	description := toolDescription

@@ -26,6 +26,9 @@ type toolInput struct {
 	Search    string    `json:"search,omitempty"`
 	Where     string    `json:"where,omitempty"`
 	K         uint32    `json:"k,omitempty"`
+
+	DocumentIDs  []string `json:"document_ids,omitempty"`
+	OwnDocuments bool     `json:"own_documents,omitempty"`
 }
 
 type toolHop struct {
@@ -38,31 +41,38 @@ type toolHop struct {
 var inputDescriptions = map[string]string{
 	"turn": "A name that you make up for the user's current message, such as \"battery-question-1\". " +
 		"Use it in all calls for that message, and a new one for the next message.",
-	"id":         "The entity whose features are read, and at which the walk starts.",
-	"key":        "Instead of id: NAME=VALUE of a unique key, such as \"phone=+15550100\".",
-	"groups":     "The feature groups to read. All by default.",
-	"walk":       "The hops to follow from the entity, in order.",
-	"page_token": "Continues a walk of this turn. Repeat its other arguments.",
-	"search":     "Finds the documents that are closest in meaning to this text.",
-	"where":      "Predicate that the documents of the search must match.",
-	"k":          fmt.Sprintf("The number of documents to find. %d by default.", defaultToolDocumentCount),
+	"id":            "The entity whose features are read, and at which the walk starts.",
+	"key":           "Instead of id: NAME=VALUE of a unique key, such as \"phone=+15550100\".",
+	"groups":        "The feature groups to read. All by default.",
+	"walk":          "The hops to follow from the entity, in order.",
+	"page_token":    "Continues a walk of this turn. Repeat its other arguments.",
+	"search":        "Finds the documents that are closest in meaning to this text.",
+	"where":         "Predicate that the documents of the search must match.",
+	"k":             fmt.Sprintf("The number of documents to find. %d by default.", defaultToolDocumentCount),
+	"document_ids":  "Instead of search: fetches these documents.",
+	"own_documents": "Include the documents that belong to the entity alone, such as summaries of conversations.",
 }
 
-// convertToFlags returns the flags of "genpin read" that ask the same, except for the query vector.
+// convertToFlags returns the flags of "genpin read" that ask the same, except for the query vector and
+// the owner.
 func (input toolInput) convertToFlags() (*readFlags, error) {
 	hasEntity := input.ID != "" || input.Key != ""
-	needsEntity := len(input.Groups) > 0 || len(input.Walk) > 0 || input.PageToken != ""
+	needsEntity := len(input.Groups) > 0 || len(input.Walk) > 0 || input.PageToken != "" || input.OwnDocuments
+	hasDocuments := input.Search != "" || len(input.DocumentIDs) > 0
 	switch {
 	case !hasEntity && needsEntity:
-		return nil, errors.New("groups, walk and page_token need id or key")
+		return nil, errors.New("groups, walk, page_token and own_documents need id or key")
 	case input.Search == "" && input.Where != "":
 		return nil, errors.New("where needs search")
-	case !hasEntity && input.Search == "":
-		return nil, errors.New("nothing to read: expected id, key or search")
+	case input.OwnDocuments && !hasDocuments:
+		return nil, errors.New("own_documents needs search or document_ids")
+	case !hasEntity && !hasDocuments:
+		return nil, errors.New("nothing to read: expected id, key, search or document_ids")
 	}
 	flags := &readFlags{}
 	flags.entities.keyText = input.Key
 	flags.features.Groups = input.Groups
+	flags.documents.Ids = input.DocumentIDs
 	flags.walk.PageToken = input.PageToken
 	// Even without hops, the walk has the entity's node, and so tells a wrong id from one without features.
 	if hasEntity {

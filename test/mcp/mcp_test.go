@@ -181,6 +181,24 @@ func TestTool(t *testing.T) {
 		assert.NotRegexp(t, "Aurora|cancelled|camera", text)
 	})
 
+	t.Run("ReadsOwnDocumentsAndNamedVectors", func(t *testing.T) {
+		c.runCommand(t, `{"vectors": [{"name": "next", "dimension": 3, "metric": "METRIC_COSINE"}]}`, "schema", "extend", "-")
+		c.appendEvents(t, `
+			{"put_own_document": {"owner_id": "ann", "document": {"id": "s", "text": "Last call", "vector": [1, 0]}}}
+			{"put_vector": {"id": "c", "name": "next", "vector": [1, 0, 0], "text": "Borealis camera"}}`)
+		a := connectAgent(t, c.config, flags...)
+		const search = `{"turn": "1", "key": "phone=+15550100", "search": "battery", "own_documents": %t}`
+		assert.Contains(t, a.getResult(fmt.Sprintf(search, true)), "Last call")
+		assert.NotContains(t, a.getResult(fmt.Sprintf(search, false)), "Last call")
+		const fetch = `{"turn": "1", "id": %q, "document_ids": ["a", "s"], "own_documents": true}`
+		assert.Regexp(t, "(?s)Aurora battery.*Last call", a.getResult(fmt.Sprintf(fetch, "ann")))
+		assert.NotContains(t, a.getResult(fmt.Sprintf(fetch, "new")), "Last call")
+
+		a = connectAgent(t, c.config, append(flags, "--vector-name", "next")...)
+		text := a.getResult(`{"turn": "1", "search": "three"}`)
+		assert.Regexp(t, "(?s)Borealis camera.*lack a current vector: 2", text)
+	})
+
 	t.Run("FailuresAreToolErrors", func(t *testing.T) {
 		a := connectAgent(t, c.config, flags...)
 		for arguments, expected := range map[string]string{
@@ -188,6 +206,8 @@ func TestTool(t *testing.T) {
 			`{"turn": "1"}`: "nothing to read",
 			`{"turn": "1", "id": "ann", "filter": "a"}`:                     "filter",
 			`{"turn": "1", "id": "ann", "where": "a = 1"}`:                  "where needs search",
+			`{"turn": "1", "id": "ann", "own_documents": true}`:             "needs search",
+			`{"turn": "1", "search": "battery", "document_ids": ["a"]}`:     "^INVALID_ARGUMENT: documents",
 			`{"turn": "1", "groups": ["account"]}`:                          "need id or key",
 			`{"turn": "1", "id": "ann", "walk": [{"edge_type": "owns"}]}`:   "^INVALID_ARGUMENT.*has_contract",
 			`{"turn": "1", "id": "bob"}`:                                    "(?s)^INVALID_ITEM.*is NaN.*operator",
