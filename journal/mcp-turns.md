@@ -22,7 +22,8 @@ Other decisions:
   have failed every later turn with `HISTORY_MISMATCH` until a restart.
 - A page token holds a lease, so as a turn's first call it would pin the turn to another turn's generation. That call is refused.
 - The result is the text of `genpin read`, not JSON. It says "none" and "does not exist" where the JSON form omits a field, and stored
-  text is quoted, so it cannot pose as a line of the result. An oversized result is an error, like every partial answer.
+  text is quoted, so it cannot pose as a line of the result. An oversized result is never truncated. At first it was always an
+  error, but a tester found that an agent could then never walk 100 large nodes, nor learn the properties to filter them by. The page is now halved until it fits.
 - Every call with an entity reads its node, so that a wrong id is not taken for a customer without features. The cost is that such a
   call needs the graph store.
 - The schema is fetched for each listing of tools, not at the start: hosts start their servers once, also while the cluster is down.

@@ -65,7 +65,7 @@ func serveMCP(invocation *invocation, options mcpFlags) (err error) {
 		return err
 	}
 	mcp.AddTool(server, definition, tool.handleCall)
-	server.AddReceivingMiddleware(tool.addSchemaToListings)
+	server.AddReceivingMiddleware(tool.addSchemaToListings, omitNullArguments)
 
 	command := invocation.command
 	transport := &mcp.IOTransport{

@@ -10,6 +10,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/embedding"
 )
@@ -40,23 +41,35 @@ func (t *contextTool) handleCall(
 	}
 	ctx, cancel := context.WithTimeout(ctx, t.invocation.timeout)
 	defer cancel()
+	for {
+		text, stepCount, err := readAsText(ctx, snapshot, request)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case uint(len(text)) <= t.options.maxResultBytes:
+			return &mcp.CallToolResult{Content: []mcp.Content{&mcp.TextContent{Text: text}}}, nil, nil
+		case stepCount <= 1:
+			// A model would take a truncated result for the whole.
+			return nil, nil, fmt.Errorf("the result has %d bytes, and the limit is %d: "+
+				"ask for fewer groups, features of hops or documents", len(text), t.options.maxResultBytes)
+		}
+		request.Walk.PageSize = uint32(stepCount / 2)
+	}
+}
+
+// readAsText returns the text form of the response and the number of its walk's steps, or an error with advice.
+func readAsText(
+	ctx context.Context, snapshot *client.Snapshot, request *genpinv1.GetContextRequest,
+) (text string, stepCount int, err error) {
 	response, err := snapshot.GetContext(ctx, request)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%w\n%s", err, getAdvice(apierror.GetReason(err)))
+		return "", 0, fmt.Errorf("%w\n%s", err, getAdvice(apierror.FromError(err)))
 	}
-	var text strings.Builder
-	err = writeAlignedText(&text, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {
+	var output strings.Builder
+	err = writeAlignedText(&output, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {
 		writeContext(writer, request, response, toolStyle)
 	})
-	if err != nil {
-		return nil, nil, err
-	}
-	// A model would take a truncated result for the whole.
-	if uint(text.Len()) > t.options.maxResultBytes {
-		return nil, nil, fmt.Errorf("the result has %d bytes, and the limit is %d: "+
-			"select fewer groups, filter the walk, or lower k", text.Len(), t.options.maxResultBytes)
-	}
-	return &mcp.CallToolResult{Content: []mcp.Content{&mcp.TextContent{Text: text.String()}}}, nil, nil
+	return output.String(), len(response.Walk.GetSteps()), err
 }
 
 // buildRequest calls the embedding endpoint last, so that a malformed call costs nothing.
@@ -75,6 +88,9 @@ func (t *contextTool) buildRequest(ctx context.Context, input toolInput) (*genpi
 	if input.Search == "" {
 		return request, nil
 	}
+	if request.Documents.Predicate, err = parseOptionalPredicate("where", input.Where); err != nil {
+		return nil, err
+	}
 	if t.embedder == nil {
 		return nil, errors.New("search is unavailable, because the server has no --embedding-url")
 	}
@@ -85,9 +101,12 @@ func (t *contextTool) buildRequest(ctx context.Context, input toolInput) (*genpi
 	return request, err
 }
 
-// getAdvice tells the model what to do after a read has failed for reason, which may be empty.
-func getAdvice(reason apierror.Reason) string {
-	switch reason {
+// getAdvice tells the model what to do after a read has failed.
+func getAdvice(failure *apierror.Error) string {
+	if strings.HasPrefix(failure.Metadata[apierror.KeyField], "documents.vector") {
+		return "The server's embedding model does not fit the documents. Searches fail until an operator acts."
+	}
+	switch failure.Reason {
 	case apierror.LeaseExpired, apierror.HistoryMismatch:
 		return "The data of this turn can no longer be read. Use a new name for turn, and read again all that " +
 			"your answer needs: earlier results may be outdated."

@@ -2,8 +2,15 @@ package cli
 
 import (
 	"cmp"
+	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"strings"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
 // The bounds of a call are far below the gateway's, because its result takes up the model's context.
@@ -53,17 +60,23 @@ var inputDescriptions = map[string]string{
 	"own_documents": "Include the documents that belong to the entity alone, such as summaries of conversations.",
 }
 
-// convertToFlags returns the flags of "genpin read" that ask the same, except for the query vector and
-// the owner.
+// convertToFlags returns the flags of "genpin read" that ask the same, except for the vector, the predicate
+// and the owner of the search.
 func (input toolInput) convertToFlags() (*readFlags, error) {
 	hasEntity := input.ID != "" || input.Key != ""
 	needsEntity := len(input.Groups) > 0 || len(input.Walk) > 0 || input.PageToken != "" || input.OwnDocuments
 	hasDocuments := input.Search != "" || len(input.DocumentIDs) > 0
 	switch {
+	case input.ID != "" && input.Key != "":
+		return nil, errors.New("expected only one of id and key")
+	case input.Key != "" && !strings.Contains(input.Key, "="):
+		return nil, fmt.Errorf("key %.80q must have the form NAME=VALUE", input.Key)
 	case !hasEntity && needsEntity:
 		return nil, errors.New("groups, walk, page_token and own_documents need id or key")
 	case input.Search == "" && input.Where != "":
 		return nil, errors.New("where needs search")
+	case input.Search != "" && len(input.DocumentIDs) > 0:
+		return nil, errors.New("expected only one of search and document_ids")
 	case input.OwnDocuments && !hasDocuments:
 		return nil, errors.New("own_documents needs search or document_ids")
 	case !hasEntity && !hasDocuments:
@@ -80,11 +93,15 @@ func (input toolInput) convertToFlags() (*readFlags, error) {
 	}
 	for index, hop := range input.Walk {
 		flags.walk.EdgeTypes = append(flags.walk.EdgeTypes, hop.EdgeType)
-		if hop.WhereEdge != "" {
-			flags.predicates.edges = append(flags.predicates.edges, fmt.Sprintf("%d:%s", index+1, hop.WhereEdge))
+		filter := &genpinv1.HopFilter{Hop: uint32(index + 1)}
+		var edgeErr, nodeErr error
+		filter.Edge, edgeErr = parseOptionalPredicate("where_edge", hop.WhereEdge)
+		filter.Node, nodeErr = parseOptionalPredicate("where_node", hop.WhereNode)
+		if err := cmp.Or(edgeErr, nodeErr); err != nil {
+			return nil, err
 		}
-		if hop.WhereNode != "" {
-			flags.predicates.nodes = append(flags.predicates.nodes, fmt.Sprintf("%d:%s", index+1, hop.WhereNode))
+		if filter.Edge != nil || filter.Node != nil {
+			flags.walk.Filters = append(flags.walk.Filters, filter)
 		}
 		if hop.Features {
 			flags.entities.hops = append(flags.entities.hops, uint(index+1))
@@ -93,8 +110,42 @@ func (input toolInput) convertToFlags() (*readFlags, error) {
 	if input.Search != "" {
 		flags.documents.K = cmp.Or(input.K, defaultToolDocumentCount)
 	}
-	if input.Where != "" {
-		flags.predicates.documents = []string{input.Where}
-	}
 	return flags, nil
+}
+
+// parseOptionalPredicate returns nil for an empty text.
+func parseOptionalPredicate(argument, text string) (*genpinv1.Predicate, error) {
+	if text == "" {
+		return nil, nil
+	}
+	return parseConjunction(argument, []string{text})
+}
+
+// omitNullArguments is a middleware that treats a null like an absent argument, because some models send every one.
+func omitNullArguments(next mcp.MethodHandler) mcp.MethodHandler {
+	return func(ctx context.Context, method string, request mcp.Request) (mcp.Result, error) {
+		parameters, isCall := request.GetParams().(*mcp.CallToolParamsRaw)
+		var arguments any
+		if isCall && parameters != nil && json.Unmarshal(parameters.Arguments, &arguments) == nil {
+			removeNullFields(arguments)
+			parameters.Arguments, _ = json.Marshal(arguments) // a decoded value can be encoded
+		}
+		return next(ctx, method, request)
+	}
+}
+
+func removeNullFields(value any) {
+	switch value := value.(type) {
+	case map[string]any:
+		for name, field := range value {
+			if field == nil {
+				delete(value, name)
+			}
+			removeNullFields(field)
+		}
+	case []any:
+		for _, element := range value {
+			removeNullFields(element)
+		}
+	}
 }

@@ -182,7 +182,8 @@ func TestTool(t *testing.T) {
 	})
 
 	t.Run("ReadsOwnDocumentsAndNamedVectors", func(t *testing.T) {
-		c.runCommand(t, `{"vectors": [{"name": "next", "dimension": 3, "metric": "METRIC_COSINE"}]}`, "schema", "extend", "-")
+		const addition = `{"vectors": [{"name": "next", "dimension": 3, "metric": "METRIC_COSINE"}]}`
+		c.runCommand(t, addition, "schema", "extend", "-")
 		c.appendEvents(t, `
 			{"put_own_document": {"owner_id": "ann", "document": {"id": "s", "text": "Last call", "vector": [1, 0]}}}
 			{"put_vector": {"id": "c", "name": "next", "vector": [1, 0, 0], "text": "Borealis camera"}}`)
@@ -207,18 +208,24 @@ func TestTool(t *testing.T) {
 			`{"turn": "1", "id": "ann", "filter": "a"}`:                     "filter",
 			`{"turn": "1", "id": "ann", "where": "a = 1"}`:                  "where needs search",
 			`{"turn": "1", "id": "ann", "own_documents": true}`:             "needs search",
-			`{"turn": "1", "search": "battery", "document_ids": ["a"]}`:     "^INVALID_ARGUMENT: documents",
+			`{"turn": "1", "search": "battery", "document_ids": ["a"]}`:     "one of search and",
+			`{"turn": "1", "key": "+15550100"}`:                             "^key .* NAME=VALUE",
+			`{"turn": "1", "id": "ann", "key": "phone=1"}`:                  "one of id and key",
 			`{"turn": "1", "groups": ["account"]}`:                          "need id or key",
 			`{"turn": "1", "id": "ann", "walk": [{"edge_type": "owns"}]}`:   "^INVALID_ARGUMENT.*has_contract",
 			`{"turn": "1", "id": "bob"}`:                                    "(?s)^INVALID_ITEM.*is NaN.*operator",
-			`{"turn": "1", "search": "battery", "where": "price <"}`:        "where.*expected",
+			`{"turn": "1", "search": "battery", "where": "price <"}`:        "^where.*expected",
 			`{"turn": "1", "search": "battery", "k": 51}`:                   "maximum",
-			`{"turn": "1", "search": "three"}`:                              "^INVALID_ARGUMENT: documents.vector",
+			`{"turn": "1", "search": "three"}`:                              "(?s)^INVALID_ARGUMENT.*operator",
 			`{"turn": "1", "search": "other"}`:                              "embedding endpoint.*429.*rate limit",
 			`{"turn": "2", "id": "ann", "page_token": "from another turn"}`: "page_token is not of turn",
 		} {
 			assert.Regexp(t, expected, a.getError(arguments), arguments)
 		}
+		const badHop = `{"turn": "1", "id": "ann", "walk": [{"edge_type": "has_contract", "where_node": "a"}]}`
+		assert.Regexp(t, "^where_node", a.getError(badHop))
+		const nulls = `{"turn": "1", "id": "ann", "k": null, "walk": [{"edge_type": "has_contract", "features": null}]}`
+		assert.Contains(t, a.getResult(nulls), "cancelled")
 		assert.Contains(t, a.getResult(`{"turn": "1", "id": "nobody"}`), "does not exist")
 		assert.Contains(t, connectAgent(t, c.config).getError(`{"turn": "1", "search": "battery"}`), "--embedding-url")
 	})
@@ -240,8 +247,16 @@ func TestTool(t *testing.T) {
 
 		const search = `{"turn": "1", "search": "battery"}`
 		assert.Contains(t, a.getResult(search), `"`+strings.Repeat("é", 4_000)+`" (first 4000 of 9000 characters)`)
-		limited := connectAgent(t, c.config, append(flags, "--max-result-bytes", "5000")...)
-		assert.Contains(t, limited.getError(search), "the limit is 5000")
+		limited := connectAgent(t, c.config, append(flags, "--max-result-bytes", "1500")...)
+		assert.Contains(t, limited.getError(search), "the limit is 1500")
+		stepCount := 0
+		for token, hasPage := "", true; hasPage; {
+			page := limited.getResult(fmt.Sprintf(walk, strings.TrimSpace(token)))
+			assert.LessOrEqual(t, len(page), 1500)
+			stepCount += strings.Count(page, "line-")
+			_, token, hasPage = strings.Cut(page, "page_token ")
+		}
+		assert.Equal(t, 150, stepCount, "a page that is too large is shortened")
 	})
 
 	t.Run("TurnKeepsItsGeneration", func(t *testing.T) {
