@@ -151,9 +151,8 @@ func (o *Outcome) getLease() Lease {
 }
 
 func (r *reader) sendNextPage(previous Outcome) {
-	query := previous.Read.Query
 	page := Read{
-		Query: source.Query{Customer: query.Customer, SkippedStepCount: query.SkippedStepCount + previous.Answer.StepCount},
+		Query: previous.Read.Query.GetNextPage(previous.Answer.StepCount),
 		Lease: previous.getLease(), Timeout: previous.Read.Timeout, pageToken: string(previous.Answer.NextPageToken), isReadBack: previous.Read.isReadBack,
 	}
 	r.sendReads(r.prepareRead(page, r.run.getTime(), func(outcome Outcome) {

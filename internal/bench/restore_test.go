@@ -134,7 +134,7 @@ func compareRestoredCluster(ctx context.Context, b *testing.B, step *Step, resto
 			if response.Walk.GetNextPageToken() == "" {
 				return nil
 			}
-			query = source.Query{Customer: query.Customer, SkippedStepCount: query.SkippedStepCount + len(response.Walk.Steps)}
+			query = query.GetNextPage(len(response.Walk.Steps))
 			request = step.Dataset.BuildRequest(query)
 			request.LeaseToken = response.LeaseToken
 			request.Walk.PageToken = response.Walk.NextPageToken

@@ -67,7 +67,7 @@ func TestAssistantProfile(t *testing.T) {
 	options := newOptions(t)
 	var err error
 	options.Profile, err = profile.Load("assistant", "customer_count=2000", "owner_count=500", "document_count=5000",
-		"topic_count=100", "large_account_count=1", "large_account_rank_step=30", "reads_per_second=[300]",
+		"topic_count=100", "large_account_count=10", "large_account_rank_step=30", "reads_per_second=[300]",
 		"events_per_second=500", "warm_up=500ms", "read_mix.timeout=1m")
 	require.NoError(t, err)
 	results, err := runBenchmark(t, options)

@@ -85,7 +85,7 @@ func TestChecksEveryPage(t *testing.T) {
 	for hasNextPage := true; hasNextPage; pageCount++ {
 		response := f.answerAt(query, f.generation)
 		f.record(Read{Query: query}, response)
-		query = source.Query{Customer: query.Customer, SkippedStepCount: query.SkippedStepCount + len(response.Walk.Steps)}
+		query = query.GetNextPage(len(response.Walk.Steps))
 		hasNextPage = response.Walk.NextPageToken != ""
 	}
 	require.Greater(t, pageCount, 1)

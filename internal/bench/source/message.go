@@ -145,6 +145,14 @@ type Query struct {
 	SkippedStepCount int
 }
 
+// GetNextPage returns the query that only continues the walk of q, after a page of stepCount steps.
+func (q Query) GetNextPage(stepCount int) Query {
+	return Query{
+		Customer: q.Customer, HasPredicates: q.HasPredicates, HasKey: q.HasKey,
+		SkippedStepCount: q.SkippedStepCount + stepCount,
+	}
+}
+
 // ownTopicShare of the queries are about the topic of their customer's own documents, if the profile has any.
 const ownTopicShare = 0.5
 
