@@ -28,6 +28,8 @@ const scriptTimeout = 3 * time.Minute
 
 var blockPattern = regexp.MustCompile("(?ms)(?:^Save this as `([^`]+)`:\n\n)?^```(\\w*)\n(.*?)^```$")
 
+var downloadPattern = regexp.MustCompile(`(?i)^(HF_ENDPOINT|HF_HUB_(DISABLE_\w+|\w+_TIMEOUT)|SSL_CERT_\w+|\w+_PROXY)=`)
+
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 // extractTutorial returns a script of the shell blocks and the files, and the blocks of expected output.
@@ -59,9 +61,17 @@ func findGatewayPort() int {
 	}
 }
 
+// listDownloadVariables returns the environment variables that say how to reach Hugging Face. Those of its cache are
+// not among them, because the script may run as another user.
+func listDownloadVariables() []string {
+	return slices.DeleteFunc(os.Environ(), func(variable string) bool { return !downloadPattern.MatchString(variable) })
+}
+
 func TestTutorial(t *testing.T) {
 	postgresDirectory := postgrestest.FindBinaryDirectory(t)
-	clustertest.RequireDependency(t, exec.Command("python", "-c", "import genpin").Run(), "python on PATH, after pip install ./python")
+	importErr := exec.Command("python", "-c", "import genpin, onnxruntime, tokenizers, huggingface_hub").Run()
+	clustertest.RequireDependency(t, importErr,
+		"python on PATH, after pip install ./python and the packages that docs/tutorial.md names")
 	probe := postgrestest.Start(t) // the script starts a server of its own
 	probe.CreateVectorExtension()
 	probe.Stop()
@@ -89,6 +99,7 @@ trap 'status=$?; set +e; kill $(jobs -p); wait; pg_ctl stop --pgdata postgres --
 		"HOME=" + directory, "PYTHONPATH=" + os.Getenv("PYTHONPATH"), fmt.Sprint("GENPIN_PORT=", findGatewayPort()),
 		"PATH=" + strings.Join([]string{filepath.Dir(binary), postgresDirectory, os.Getenv("PATH")}, string(os.PathListSeparator)),
 	}
+	command.Env = append(command.Env, listDownloadVariables()...)
 	assert.NoError(t, command.Run())
 
 	logPaths, err := filepath.Glob(filepath.Join(directory, "*.log"))
