@@ -1,0 +1,13 @@
+# The assistant profile, and the tutorial's model
+
+**Profile.** Own documents first had the labels of shared ones. At 4% for the device, a third for the language and half for the date, fewer than 1% would
+match, and the profile would hardly check them. They are now summaries in their owner's language, which the predicate accepts whatever the device.
+The language and the date range follow from the customer, so the 30 predicates are built once. Phone numbers do not move in this profile.
+
+One run at 1M customers, 500,000 own documents and 10,000 MiniLM vectors of package descriptions, with 1,000 reads/s and 3,000 events/s for 15 s on a busy
+machine: 35,603 answers checked, 1,100 by brute force, no violation. Its 3 errors were [the generator's](bugs/bug-k680-next-page-without-predicates.md).
+It says nothing about speed. The profile has not run at its own rate, and has no `recall` until approximate search exists.
+
+**Tutorial.** `minishlab/potion-base-8M` would need the least code, but could not be downloaded in the test environment. The quantized ONNX form of
+all-MiniLM-L6-v2 has 23 MB and needs no PyTorch. The expected output has no scores, which can vary between processors; each best article leads by over 0.2.
+`tokenizers` 1.0 has no `Tokenizer.encode`, so the page bounds the versions.
