@@ -49,4 +49,7 @@ has no known position in its generation, which is why those appends have private
 notes and unique keys. With many lost receipts, a simulation had 179 such unordered pairs, and violations at their
 generations; without those writes it had none.
 
+The host's plain search took 59.1 and 59.3 µs at release `1f8b8a7`, and 59.5 and 59.4 µs with predicates and these
+features (`BenchmarkReplica`, 100,000 clustered rows, both at once on a busy machine).
+
 Not measured: 300 million own documents.

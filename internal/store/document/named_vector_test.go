@@ -72,3 +72,22 @@ func TestDroppedVectorsLastUntilTheFloorReachesTheirDrop(t *testing.T) {
 	assert.Equal(t, [][]byte{body, body}, exportValues(t, store, 3))
 	assert.Len(t, store.index.spaces, 1)
 }
+
+func TestHistoryCountsTheNamedRowsThatARewriteSupersedes(t *testing.T) {
+	const dimension = 1024
+	store := newTestStore(t, nil, false)
+	vectors := []*genpinv1.VectorSchema{{Name: "wide", Dimension: dimension, Metric: testSchema.Metric}}
+	require.NoError(t, store.SetSchema(&genpinv1.Schema{Vectors: vectors}))
+	digest := sha256.Sum256(nil)
+	stored, err := (&genpinv1.StoredVector{TextSha256: digest[:], Vector: make([]float32, dimension)}).MarshalVT()
+	require.NoError(t, err)
+	subkey := storewire.DocumentRow{VectorName: "wide"}.AppendSubkey(nil)
+	for index, mutation := range []mvcc.Mutation{{Subkey: subkey, Value: stored}, {}, {}} {
+		mutation.Key = []byte("a")
+		_, err := store.Apply(uint64(index+1), mutation)
+		require.NoError(t, err)
+	}
+	assert.Greater(t, store.GetStatistics().SupersededBytes, int64(dimension*float32Bytes))
+	collectAll(t, store, 3)
+	assert.Zero(t, store.GetStatistics().SupersededBytes)
+}

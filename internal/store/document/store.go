@@ -311,13 +311,18 @@ func (s *Store) Scan(key []byte, generation uint64, options mvcc.ScanOptions, ro
 }
 
 // GetStatistics implements mvcc.Reader. The sizes are those of the whole values, plus recordIDBytes for each value
-// without a vector.
+// without a vector, plus the rows of the named vectors' indexes.
 func (s *Store) GetStatistics() mvcc.Statistics {
 	statistics := s.Engine.GetStatistics()
 	statistics.MarkCount = s.documentCounts[markedDocument].getCount(math.MaxUint64) + s.ownMarkCount.Load()
 	for _, named := range *s.namedVectors.Load() {
 		statistics.MarkCount += named.markCount.Load()
-		statistics.AllocatedBytes += int64(named.GetStatistics().AllocatedBytes)
+		// A rewrite of a small document supersedes a whole row of each index, which the history budget must bound.
+		rows := named.GetStatistics()
+		rowBytes := int64(computeVectorFieldSize(named.space.options.Dimension))
+		statistics.LiveBytes += int64(rows.LiveRowCount) * rowBytes
+		statistics.SupersededBytes += int64(rows.SupersededRowCount) * rowBytes
+		statistics.AllocatedBytes += int64(rows.AllocatedBytes)
 	}
 	if shard := s.rows.Load(); shard != nil {
 		rows := shard.GetStatistics()
