@@ -1226,6 +1226,8 @@ type BackfillRecord struct {
 	EndGeneration      uint64                 `protobuf:"varint,6,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
 	// The generation of the latest BeginBackfill that resumed the backfill, or 0.
 	ResumeGeneration uint64 `protobuf:"varint,7,opt,name=resume_generation,json=resumeGeneration,proto3" json:"resume_generation,omitempty"`
+	// The outbox itself has begun the backfill, to add the reverse edges of the types that were declared before it.
+	AddsReverseEdges bool `protobuf:"varint,8,opt,name=adds_reverse_edges,json=addsReverseEdges,proto3" json:"adds_reverse_edges,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1307,6 +1309,13 @@ func (x *BackfillRecord) GetResumeGeneration() uint64 {
 		return x.ResumeGeneration
 	}
 	return 0
+}
+
+func (x *BackfillRecord) GetAddsReverseEdges() bool {
+	if x != nil {
+		return x.AddsReverseEdges
+	}
+	return false
 }
 
 // EntryHeader describes one entry of a partition's log. The leader has validated and deduplicated
@@ -2111,7 +2120,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\asources\x18\x03 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\"V\n" +
 	"\fPartialEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12(\n" +
-	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\xad\x02\n" +
+	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\xdb\x02\n" +
 	"\x0eBackfillRecord\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2119,7 +2128,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x14admitted_event_count\x18\x04 \x01(\x04R\x12admittedEventCount\x12.\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x18.genpin.v1.BackfillPhaseR\x05phase\x12%\n" +
 	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\x12+\n" +
-	"\x11resume_generation\x18\a \x01(\x04R\x10resumeGeneration\"\x86\x03\n" +
+	"\x11resume_generation\x18\a \x01(\x04R\x10resumeGeneration\x12,\n" +
+	"\x12adds_reverse_edges\x18\b \x01(\bR\x10addsReverseEdges\"\x86\x03\n" +
 	"\vEntryHeader\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1d\n" +

@@ -279,9 +279,11 @@ type Schema struct {
 	Labels     []*LabelSchema     `protobuf:"bytes,10,rep,name=labels,proto3" json:"labels,omitempty"`
 	UniqueKeys []*UniqueKeySchema `protobuf:"bytes,11,rep,name=unique_keys,json=uniqueKeys,proto3" json:"unique_keys,omitempty"`
 	// The named vectors of documents.
-	Vectors       []*VectorSchema `protobuf:"bytes,13,rep,name=vectors,proto3" json:"vectors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Vectors []*VectorSchema `protobuf:"bytes,13,rep,name=vectors,proto3" json:"vectors,omitempty"`
+	// The edge types that a walk can follow from target to source. It does not add to edge_types.
+	ReversibleEdgeTypes []*ReversibleEdgeType `protobuf:"bytes,20,rep,name=reversible_edge_types,json=reversibleEdgeTypes,proto3" json:"reversible_edge_types,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
@@ -384,6 +386,75 @@ func (x *Schema) GetVectors() []*VectorSchema {
 	return nil
 }
 
+func (x *Schema) GetReversibleEdgeTypes() []*ReversibleEdgeType {
+	if x != nil {
+		return x.ReversibleEdgeTypes
+	}
+	return nil
+}
+
+// ReversibleEdgeType makes the cluster keep a reverse edge for each edge of one type, including those that exist.
+type ReversibleEdgeType struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	FirstGeneration uint64                 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	// The first generation that has all reverse edges, or 0 while the cluster backfills them.
+	CompleteGeneration uint64 `protobuf:"varint,3,opt,name=complete_generation,json=completeGeneration,proto3" json:"complete_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ReversibleEdgeType) Reset() {
+	*x = ReversibleEdgeType{}
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReversibleEdgeType) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReversibleEdgeType) ProtoMessage() {}
+
+func (x *ReversibleEdgeType) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReversibleEdgeType.ProtoReflect.Descriptor instead.
+func (*ReversibleEdgeType) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReversibleEdgeType) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ReversibleEdgeType) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
+func (x *ReversibleEdgeType) GetCompleteGeneration() uint64 {
+	if x != nil {
+		return x.CompleteGeneration
+	}
+	return 0
+}
+
 // UniqueKeySchema declares a kind of value that names at most one entity, such as a phone number.
 type UniqueKeySchema struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -395,7 +466,7 @@ type UniqueKeySchema struct {
 
 func (x *UniqueKeySchema) Reset() {
 	*x = UniqueKeySchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +478,7 @@ func (x *UniqueKeySchema) String() string {
 func (*UniqueKeySchema) ProtoMessage() {}
 
 func (x *UniqueKeySchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +491,7 @@ func (x *UniqueKeySchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UniqueKeySchema.ProtoReflect.Descriptor instead.
 func (*UniqueKeySchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UniqueKeySchema) GetName() string {
@@ -447,7 +518,7 @@ type EdgeTypeSchema struct {
 
 func (x *EdgeTypeSchema) Reset() {
 	*x = EdgeTypeSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +530,7 @@ func (x *EdgeTypeSchema) String() string {
 func (*EdgeTypeSchema) ProtoMessage() {}
 
 func (x *EdgeTypeSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +543,7 @@ func (x *EdgeTypeSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeTypeSchema.ProtoReflect.Descriptor instead.
 func (*EdgeTypeSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *EdgeTypeSchema) GetName() string {
@@ -500,7 +571,7 @@ type LabelSchema struct {
 
 func (x *LabelSchema) Reset() {
 	*x = LabelSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +583,7 @@ func (x *LabelSchema) String() string {
 func (*LabelSchema) ProtoMessage() {}
 
 func (x *LabelSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +596,7 @@ func (x *LabelSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSchema.ProtoReflect.Descriptor instead.
 func (*LabelSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LabelSchema) GetName() string {
@@ -562,7 +633,7 @@ type FilterRestriction struct {
 
 func (x *FilterRestriction) Reset() {
 	*x = FilterRestriction{}
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +645,7 @@ func (x *FilterRestriction) String() string {
 func (*FilterRestriction) ProtoMessage() {}
 
 func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +658,7 @@ func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterRestriction.ProtoReflect.Descriptor instead.
 func (*FilterRestriction) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FilterRestriction) GetStream() string {
@@ -646,7 +717,7 @@ type FeatureGroupSchema struct {
 
 func (x *FeatureGroupSchema) Reset() {
 	*x = FeatureGroupSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +729,7 @@ func (x *FeatureGroupSchema) String() string {
 func (*FeatureGroupSchema) ProtoMessage() {}
 
 func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +742,7 @@ func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureGroupSchema.ProtoReflect.Descriptor instead.
 func (*FeatureGroupSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FeatureGroupSchema) GetName() string {
@@ -716,7 +787,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_genpin_v1_common_proto_msgTypes[7]
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -728,7 +799,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[7]
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -741,7 +812,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Column) GetName() string {
@@ -785,7 +856,7 @@ type DocumentSchema struct {
 
 func (x *DocumentSchema) Reset() {
 	*x = DocumentSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +868,7 @@ func (x *DocumentSchema) String() string {
 func (*DocumentSchema) ProtoMessage() {}
 
 func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +881,7 @@ func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentSchema.ProtoReflect.Descriptor instead.
 func (*DocumentSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DocumentSchema) GetDimension() uint32 {
@@ -855,7 +926,7 @@ type VectorSchema struct {
 
 func (x *VectorSchema) Reset() {
 	*x = VectorSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +938,7 @@ func (x *VectorSchema) String() string {
 func (*VectorSchema) ProtoMessage() {}
 
 func (x *VectorSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +951,7 @@ func (x *VectorSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VectorSchema.ProtoReflect.Descriptor instead.
 func (*VectorSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *VectorSchema) GetName() string {
@@ -931,7 +1002,7 @@ type DropFromSchemaRequest struct {
 
 func (x *DropFromSchemaRequest) Reset() {
 	*x = DropFromSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1014,7 @@ func (x *DropFromSchemaRequest) String() string {
 func (*DropFromSchemaRequest) ProtoMessage() {}
 
 func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1027,7 @@ func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropFromSchemaRequest.ProtoReflect.Descriptor instead.
 func (*DropFromSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DropFromSchemaRequest) GetFeatureGroups() []string {
@@ -997,7 +1068,7 @@ type ColumnReference struct {
 
 func (x *ColumnReference) Reset() {
 	*x = ColumnReference{}
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1009,7 +1080,7 @@ func (x *ColumnReference) String() string {
 func (*ColumnReference) ProtoMessage() {}
 
 func (x *ColumnReference) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1022,7 +1093,7 @@ func (x *ColumnReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnReference.ProtoReflect.Descriptor instead.
 func (*ColumnReference) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ColumnReference) GetGroup() string {
@@ -1054,7 +1125,7 @@ type GetSchemaRequest struct {
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1137,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1150,7 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetSchemaRequest) GetGeneration() uint64 {
@@ -1114,7 +1185,7 @@ type PublicationBlocker struct {
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1197,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1210,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -1192,7 +1263,7 @@ type WriteSet struct {
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1275,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1288,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -1273,7 +1344,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1285,7 +1356,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1298,7 +1369,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1353,7 +1424,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[16]
+	mi := &file_genpin_v1_common_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1436,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[16]
+	mi := &file_genpin_v1_common_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1449,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1400,7 +1471,7 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xae\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x05\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
@@ -1414,7 +1485,12 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	" \x03(\v2\x16.genpin.v1.LabelSchemaR\x06labels\x12;\n" +
 	"\vunique_keys\x18\v \x03(\v2\x1a.genpin.v1.UniqueKeySchemaR\n" +
 	"uniqueKeys\x121\n" +
-	"\avectors\x18\r \x03(\v2\x17.genpin.v1.VectorSchemaR\avectorsJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"P\n" +
+	"\avectors\x18\r \x03(\v2\x17.genpin.v1.VectorSchemaR\avectors\x12Q\n" +
+	"\x15reversible_edge_types\x18\x14 \x03(\v2\x1d.genpin.v1.ReversibleEdgeTypeR\x13reversibleEdgeTypesJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x84\x01\n" +
+	"\x12ReversibleEdgeType\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
+	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\x12/\n" +
+	"\x13complete_generation\x18\x03 \x01(\x04R\x12completeGeneration\"P\n" +
 	"\x0fUniqueKeySchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\"O\n" +
@@ -1524,55 +1600,57 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                    // 0: genpin.v1.Store
 	(ColumnType)(0),               // 1: genpin.v1.ColumnType
 	(Metric)(0),                   // 2: genpin.v1.Metric
 	(*Error)(nil),                 // 3: genpin.v1.Error
 	(*Schema)(nil),                // 4: genpin.v1.Schema
-	(*UniqueKeySchema)(nil),       // 5: genpin.v1.UniqueKeySchema
-	(*EdgeTypeSchema)(nil),        // 6: genpin.v1.EdgeTypeSchema
-	(*LabelSchema)(nil),           // 7: genpin.v1.LabelSchema
-	(*FilterRestriction)(nil),     // 8: genpin.v1.FilterRestriction
-	(*FeatureGroupSchema)(nil),    // 9: genpin.v1.FeatureGroupSchema
-	(*Column)(nil),                // 10: genpin.v1.Column
-	(*DocumentSchema)(nil),        // 11: genpin.v1.DocumentSchema
-	(*VectorSchema)(nil),          // 12: genpin.v1.VectorSchema
-	(*DropFromSchemaRequest)(nil), // 13: genpin.v1.DropFromSchemaRequest
-	(*ColumnReference)(nil),       // 14: genpin.v1.ColumnReference
-	(*GetSchemaRequest)(nil),      // 15: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil),    // 16: genpin.v1.PublicationBlocker
-	(*WriteSet)(nil),              // 17: genpin.v1.WriteSet
-	(*SourceState)(nil),           // 18: genpin.v1.SourceState
-	(*SourceList)(nil),            // 19: genpin.v1.SourceList
-	nil,                           // 20: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil),   // 21: google.protobuf.Duration
+	(*ReversibleEdgeType)(nil),    // 5: genpin.v1.ReversibleEdgeType
+	(*UniqueKeySchema)(nil),       // 6: genpin.v1.UniqueKeySchema
+	(*EdgeTypeSchema)(nil),        // 7: genpin.v1.EdgeTypeSchema
+	(*LabelSchema)(nil),           // 8: genpin.v1.LabelSchema
+	(*FilterRestriction)(nil),     // 9: genpin.v1.FilterRestriction
+	(*FeatureGroupSchema)(nil),    // 10: genpin.v1.FeatureGroupSchema
+	(*Column)(nil),                // 11: genpin.v1.Column
+	(*DocumentSchema)(nil),        // 12: genpin.v1.DocumentSchema
+	(*VectorSchema)(nil),          // 13: genpin.v1.VectorSchema
+	(*DropFromSchemaRequest)(nil), // 14: genpin.v1.DropFromSchemaRequest
+	(*ColumnReference)(nil),       // 15: genpin.v1.ColumnReference
+	(*GetSchemaRequest)(nil),      // 16: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),    // 17: genpin.v1.PublicationBlocker
+	(*WriteSet)(nil),              // 18: genpin.v1.WriteSet
+	(*SourceState)(nil),           // 19: genpin.v1.SourceState
+	(*SourceList)(nil),            // 20: genpin.v1.SourceList
+	nil,                           // 21: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	20, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
-	9,  // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
-	11, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
-	8,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
-	6,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
-	7,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
-	5,  // 6: genpin.v1.Schema.unique_keys:type_name -> genpin.v1.UniqueKeySchema
-	12, // 7: genpin.v1.Schema.vectors:type_name -> genpin.v1.VectorSchema
-	10, // 8: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
-	1,  // 9: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
-	2,  // 10: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	2,  // 11: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
-	14, // 12: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
-	0,  // 13: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	21, // 14: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	17, // 15: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	21, // 16: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	18, // 17: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	21, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	10, // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
+	12, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
+	9,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
+	7,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
+	8,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
+	6,  // 6: genpin.v1.Schema.unique_keys:type_name -> genpin.v1.UniqueKeySchema
+	13, // 7: genpin.v1.Schema.vectors:type_name -> genpin.v1.VectorSchema
+	5,  // 8: genpin.v1.Schema.reversible_edge_types:type_name -> genpin.v1.ReversibleEdgeType
+	11, // 9: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
+	1,  // 10: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
+	2,  // 11: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
+	2,  // 12: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
+	15, // 13: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
+	0,  // 14: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	22, // 15: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	18, // 16: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	22, // 17: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	19, // 18: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1586,7 +1664,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

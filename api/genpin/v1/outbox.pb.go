@@ -371,6 +371,9 @@ func (x *MutationList) GetMutations() []*Mutation {
 //
 // The key of an own document and of its vectors is 0xff, followed by the owner's id. Their subkeys are "d", id and
 // "v", name, 0x00, id.
+//
+// The key of a reverse edge is the edge's target id, and its subkey is 0xff, type, 0x00, source id. Its value is the
+// generation that wrote the edge, as 8 big-endian bytes, followed by the edge's value.
 type Mutation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

@@ -501,7 +501,11 @@ type WalkQuery struct {
 	// At most one for each hop.
 	Filters []*HopFilter `protobuf:"bytes,5,rep,name=filters,proto3" json:"filters,omitempty"`
 	// The walk starts at the entity that this key names. It has no start if the key does not exist.
-	StartKey      *UniqueKey `protobuf:"bytes,6,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	StartKey *UniqueKey `protobuf:"bytes,6,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// The hops that follow their edges from target to source; 1 is the first. Their edge types must be in
+	// Schema.reversible_edge_types. In their steps, source_id is the node that the walk has left, and target the one
+	// that it has reached.
+	ReverseHops   []uint32 `protobuf:"varint,7,rep,packed,name=reverse_hops,json=reverseHops,proto3" json:"reverse_hops,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +578,13 @@ func (x *WalkQuery) GetFilters() []*HopFilter {
 func (x *WalkQuery) GetStartKey() *UniqueKey {
 	if x != nil {
 		return x.StartKey
+	}
+	return nil
+}
+
+func (x *WalkQuery) GetReverseHops() []uint32 {
+	if x != nil {
+		return x.ReverseHops
 	}
 	return nil
 }
@@ -1012,7 +1023,8 @@ type GetContextResponse struct {
 	Documents []*Document `protobuf:"bytes,9,rep,name=documents,proto3" json:"documents,omitempty"`
 	// The documents that are marked as invalid at this generation, whatever the filters. The search has skipped them.
 	InvalidDocumentCount uint64 `protobuf:"varint,10,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
-	// Set if the request has a Predicate. Discard a response that lacks it then: a gateway of release 1f8b8a7 ignores predicates.
+	// Set if the request has a Predicate or reverse_hops. Discard a response that lacks it then: a gateway of release
+	// 1f8b8a7 ignores both.
 	HasAppliedPredicates bool `protobuf:"varint,11,opt,name=has_applied_predicates,json=hasAppliedPredicates,proto3" json:"has_applied_predicates,omitempty"`
 	// The distinct unique keys of the request: those of features in their order, then that of walk, then that of documents.
 	Keys []*ResolvedKey `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
@@ -1982,7 +1994,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\x12\x1b\n" +
 	"\tentity_id\x18\x03 \x01(\tR\bentityId\x12-\n" +
-	"\x12written_generation\x18\x04 \x01(\x04R\x11writtenGeneration\"\xed\x01\n" +
+	"\x12written_generation\x18\x04 \x01(\x04R\x11writtenGeneration\"\x90\x02\n" +
 	"\tWalkQuery\x12\"\n" +
 	"\rstart_node_id\x18\x01 \x01(\tR\vstartNodeId\x12\x1d\n" +
 	"\n" +
@@ -1991,7 +2003,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"page_token\x18\x04 \x01(\tR\tpageToken\x12.\n" +
 	"\afilters\x18\x05 \x03(\v2\x14.genpin.v1.HopFilterR\afilters\x121\n" +
-	"\tstart_key\x18\x06 \x01(\v2\x14.genpin.v1.UniqueKeyR\bstartKey\"q\n" +
+	"\tstart_key\x18\x06 \x01(\v2\x14.genpin.v1.UniqueKeyR\bstartKey\x12!\n" +
+	"\freverse_hops\x18\a \x03(\rR\vreverseHops\"q\n" +
 	"\tHopFilter\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12(\n" +
 	"\x04edge\x18\x02 \x01(\v2\x14.genpin.v1.PredicateR\x04edge\x12(\n" +

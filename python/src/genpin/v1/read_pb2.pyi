@@ -99,20 +99,22 @@ class ResolvedKey(_message.Message):
     def __init__(self, name: _Optional[str] = ..., value: _Optional[str] = ..., entity_id: _Optional[str] = ..., written_generation: _Optional[int] = ...) -> None: ...
 
 class WalkQuery(_message.Message):
-    __slots__ = ("start_node_id", "edge_types", "page_size", "page_token", "filters", "start_key")
+    __slots__ = ("start_node_id", "edge_types", "page_size", "page_token", "filters", "start_key", "reverse_hops")
     START_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
     PAGE_SIZE_FIELD_NUMBER: _ClassVar[int]
     PAGE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     FILTERS_FIELD_NUMBER: _ClassVar[int]
     START_KEY_FIELD_NUMBER: _ClassVar[int]
+    REVERSE_HOPS_FIELD_NUMBER: _ClassVar[int]
     start_node_id: str
     edge_types: _containers.RepeatedScalarFieldContainer[str]
     page_size: int
     page_token: str
     filters: _containers.RepeatedCompositeFieldContainer[HopFilter]
     start_key: UniqueKey
-    def __init__(self, start_node_id: _Optional[str] = ..., edge_types: _Optional[_Iterable[str]] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., filters: _Optional[_Iterable[_Union[HopFilter, _Mapping]]] = ..., start_key: _Optional[_Union[UniqueKey, _Mapping]] = ...) -> None: ...
+    reverse_hops: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, start_node_id: _Optional[str] = ..., edge_types: _Optional[_Iterable[str]] = ..., page_size: _Optional[int] = ..., page_token: _Optional[str] = ..., filters: _Optional[_Iterable[_Union[HopFilter, _Mapping]]] = ..., start_key: _Optional[_Union[UniqueKey, _Mapping]] = ..., reverse_hops: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class HopFilter(_message.Message):
     __slots__ = ("hop", "edge", "node")
