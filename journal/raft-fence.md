@@ -36,16 +36,29 @@ without recording it, so a candidate whose vote requests are lost can climb with
 
 The random simulation now also skips members that go on running. It passes 600 seeds with the fence, **and 600 without it**: it shows that the fence breaks nothing, and only the directed tests show the bug.
 
+## A candidate in an unseen epoch
+
+The bound on a candidate's term first rested on a majority of pre-votes alone. But X can be a whole Raft epoch ahead, and that majority need not exist at any one time.
+B grants a pre-vote, loses its disk and skips X. C grants one, votes, loses its disk and skips X. Neither recovery learns X's term, and D's vote elects X, which lacks what A, B and C have committed.
+Only two of five are lost at a time, so this is within the fault model. `TestSkippedCandidateOfAnUnseenEpochIsNotElected` reaches it.
+
+| Option | Verdict |
+|---|---|
+| Fence the others to a new epoch before starting in it | A recovering member would have to store the term, and every cold start would change |
+| Two rounds of pre-votes with the same incarnations | Right, but Raft's pre-votes have no nonce that tells the rounds apart |
+| **Count a vote only from an incarnation that granted the pre-vote** | Chosen. The pre-vote and the vote are those two rounds. It needs no message and no durable state |
+
+The voters that count all lived from before the campaign until their vote, so they had X's previous term at one time, and one of them reports it to any later recovery.
+The cost is one more election timeout if a member fails between its pre-vote and its vote. Groups of three have no fence, and are unchanged.
+
 ## Limits
 
-- The bound on a candidate's term rests on a pre-vote majority. It fails if X began a new epoch that the others have not seen, and two members of that majority lose their disks one after the other,
-  each skipping X, while X keeps the first one's pre-vote. That is reasoning; no test reaches it. A configuration change that removes X will close it.
-- A member of 1f8b8a7 obeys the fence, but does not bound pre-votes.
+- A member of 1f8b8a7 obeys the fence, but bounds neither pre-votes nor votes.
 
 ## Not done
 
 The same fence would let a member of five recover from any three *serving* peers with no operator (K489), at the price of an election. The counterexample to recovery from a majority
-is the unheard candidate, which the fence excludes. It is not enabled, because of the limits above.
+is the unheard candidate, which the fence excludes. It is not enabled, because of the limit above.
 
 `InitialState` still starts from the snapshot's commit index. The log has no configuration entries yet, so no member can campaign in an obsolete configuration, and no test could fail.
 Starting from the stored commit point would not be the fix either, because that trails the log. The change belongs with the first configuration entry, and the method's comment says so.

@@ -90,8 +90,9 @@
 // In every other case recovery waits until the silent member returns, possibly empty, or an operator skips it. The
 // skipped process may still run, and count a vote or an acknowledgement that the recovering member has forgotten. So if
 // the remaining peers are a majority, recovery first moves them all to a fence term: the highest reported term plus 2.
-// A member takes a candidate's term before it grants a pre-vote, so an unheard candidate is at most one term ahead, and
-// the fence ends its campaign as well as any leadership. journal/raft-fence.md has the limits of this argument.
+// A member takes a candidate's term before it grants a pre-vote, and a candidate counts only the votes of the
+// incarnations that granted those. So an unheard candidate that can win is at most one term ahead, and the fence ends
+// its campaign as well as any leadership.
 //
 // # Cold starts
 //

@@ -28,6 +28,8 @@ type electionState struct {
 	lastLeader     uint64
 	lastLeaderTerm uint64
 	campaignTick   uint64
+	// handoverTerm is that of the latest campaign which a leader has requested.
+	handoverTerm uint64
 
 	preferredLeader uint64
 	fitness         leadership.Fitness

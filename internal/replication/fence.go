@@ -6,8 +6,9 @@ import "go.etcd.io/raft/v3/raftpb"
 // has lost. With one more from another member it would win an election or commit an entry. So the recovering member
 // first moves all remaining members to a fence term, above every term in which that can happen
 // (journal/raft-fence.md). Invariants:
-//   - A member grants a pre-vote for term t only once its own term is durably at least t-1. So no campaign is more than
-//     one term ahead of a majority.
+//   - A member grants a pre-vote for term t only once its own term is durably at least t-1.
+//   - A candidate counts a vote only from an incarnation whose pre-vote it had before the campaign. All of those had
+//     reached t-1 at one time, so every later recovery learns of t-1, and no campaign that can win is further ahead.
 //   - A report counts only if its term is at least the fence term. It then includes everything that its sender has
 //     acknowledged, or will ever acknowledge, in an earlier term.
 
@@ -33,6 +34,37 @@ func (r *recovery) isFenced(own report) bool {
 	}
 	r.fenceTerm = highestTerm + fenceTermDistance
 	return false
+}
+
+// preVote is a peer's latest grant of a pre-vote.
+type preVote struct{ term, incarnation uint64 }
+
+// admitVote records a granted pre-vote. It returns false for a granted vote that must not count.
+func (m *member) admitVote(incoming message) bool {
+	voterCount := len(m.log.voters)
+	canBeFenced := voterCount-2 > voterCount/2
+	if !canBeFenced || incoming.raft.GetReject() {
+		return true
+	}
+	peer := &m.peers[incoming.from]
+	grant := preVote{incoming.raft.GetTerm(), incoming.incarnation}
+	switch incoming.raft.GetType() {
+	case raftpb.MsgPreVoteResp:
+		if grant.term == m.log.hardState.term+1 {
+			peer.preVote = grant
+		}
+	case raftpb.MsgVoteResp:
+		return peer.preVote == grant || grant.term == m.election.handoverTerm
+	}
+	return true
+}
+
+// recordHandoverCampaign follows Raft's processing of MsgTimeoutNow. The campaign that this begins has no pre-votes,
+// and needs none: it is one term ahead of an elected leader.
+func (m *member) recordHandoverCampaign() {
+	if term := m.node.BasicStatus().GetTerm(); term > m.log.hardState.term {
+		m.election.handoverTerm = term
+	}
 }
 
 // newTermMessage returns a Raft message whose only effect is that its receiver learns of term.

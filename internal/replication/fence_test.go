@@ -149,3 +149,59 @@ func TestSimulationFindsNoViolationWithSkippedMembers(t *testing.T) {
 		}
 	}
 }
+
+// interceptMessage discards all Raft messages until sender sends receiver one of messageType, and returns that.
+func (s *simulation) interceptMessage(sender, receiver *simulatedNode, messageType raftpb.MessageType) message {
+	var intercepted message
+	s.runWithFilter(func(m message) bool {
+		if m.from == sender.id && m.to == receiver.id && m.raft.GetType() == messageType {
+			intercepted = m
+		}
+		return m.kind != kindRaft
+	}, func() bool { return intercepted.raft != nil })
+	return intercepted
+}
+
+// Only the skipped candidate knows its Raft epoch, so no fence reaches its term. It collects the pre-votes of two disks
+// that are lost one after the other, and the vote of the second.
+func TestSkippedCandidateOfAnUnseenEpochIsNotElected(t *testing.T) {
+	s, nodes := newGroupOfFive()
+	a, candidate, b, c, d := nodes[0], nodes[1], nodes[2], nodes[3], nodes[4]
+	// Every member forgets the leader.
+	endStep := s.step + pairingSteps/4
+	s.runWithFilter(func(m message) bool { return m.kind != kindRaft }, func() bool { return s.step == endStep })
+	candidate.member.raiseTerm(candidate.member.log.hardState.term + termsPerEpoch)
+	candidate.member.processReady()
+	fetchGrant := func(voter *simulatedNode, request message, responseType raftpb.MessageType) message {
+		candidate.resumeStep = forever
+		voter.member.receive(request)
+		response := s.interceptMessage(voter, candidate, responseType)
+		require.False(t, response.raft.GetReject())
+		candidate.resumeStep = 0
+		return response
+	}
+
+	var preVotes []message
+	for _, voter := range []*simulatedNode{b, c} {
+		request := s.interceptMessage(candidate, voter, raftpb.MsgPreVote)
+		preVotes = append(preVotes, fetchGrant(voter, request, raftpb.MsgPreVoteResp))
+		if voter == b {
+			s.recoverEmptyWithout(b, candidate)
+		}
+	}
+	for _, preVote := range preVotes {
+		candidate.member.receive(preVote)
+	}
+	request := s.interceptMessage(candidate, c, raftpb.MsgVote)
+	candidate.member.receive(fetchGrant(c, request, raftpb.MsgVoteResp))
+	s.recoverEmptyWithout(c, candidate)
+
+	commitIndex := s.maxCommitIndex
+	s.runPartition(pairingSteps, a, b, c)
+	require.Greater(t, s.maxCommitIndex, commitIndex)
+	request.to = d.id
+	request.raft.To = &d.id
+	candidate.member.receive(fetchGrant(d, request, raftpb.MsgVoteResp))
+	require.False(t, candidate.member.election.isLeader, "the candidate lacks committed entries")
+	s.runUntilAllApply(s.maxCommitIndex + 10)
+}

@@ -116,6 +116,7 @@ type peerState struct {
 	pendingReportNonce uint64
 	lastMessageTick    uint64
 	fitness            leadership.Fitness
+	preVote            preVote
 	// hasAcknowledged is set if the peer has acknowledged an append since this leader's last heartbeat was due.
 	hasAcknowledged bool
 	// unansweredCount counts the heartbeats since the peer's last response to an append or a heartbeat.
@@ -288,7 +289,9 @@ func (m *member) acceptRaftMessage(incoming message) {
 	peer.lastMessageTick = m.tickCount
 	peer.fitness = incoming.fitness
 	m.snapshotTerms = incoming.terms
-	m.receiveRaftMessage(incoming.raft)
+	if m.admitVote(incoming) {
+		m.receiveRaftMessage(incoming.raft)
+	}
 }
 
 func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
@@ -321,6 +324,9 @@ func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 	}
 	// Step fails only for a message that has no effect, such as one of a local type.
 	_ = m.node.Step(incoming)
+	if messageType == raftpb.MsgTimeoutNow {
+		m.recordHandoverCampaign()
+	}
 }
 
 // canPropose is false while a leader must hold proposals back.
