@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
@@ -44,15 +45,21 @@ func quoteIfUnsafe(text string) string {
 	return text
 }
 
+// quotedFields are the fields that the text output quotes itself.
+var quotedFields = []protoreflect.FullName{
+	"genpin.v1.Document.text", "genpin.v1.SourceState.status", "genpin.v1.StreamState.source_status",
+	"genpin.v1.WriteSet.feature_groups", "genpin.v1.WriteSet.edge_types", "genpin.v1.WriteSet.unique_keys",
+}
+
 // quoteFields applies quoteIfUnsafe to the strings of message, except those that are always printed in quotes:
-// JSON values and the text of a document.
+// JSON values and quotedFields.
 func quoteFields(message protoreflect.Message) {
 	if message.Descriptor().FullName() == "google.protobuf.Struct" {
 		return
 	}
 	for field, value := range message.Range {
 		switch {
-		case field.FullName() == "genpin.v1.Document.text":
+		case slices.Contains(quotedFields, field.FullName()):
 		case field.IsList():
 			for index := range value.List().Len() {
 				value.List().Set(index, quoteValue(value.List().Get(index)))

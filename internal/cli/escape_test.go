@@ -63,3 +63,17 @@ func TestStoredTextCannotForgeOutput(t *testing.T) {
 	assert.Equal(t, forgery, response.Documents[0].ID)
 	assert.Contains(t, printSamples(t, "Kraków", false), "features of Kraków\n")
 }
+
+func TestStatusQuotesASourceOnce(t *testing.T) {
+	const text = "first\nsecond"
+	source := &genpinv1.SourceState{Status: text, WriteSet: &genpinv1.WriteSet{EdgeTypes: []string{text}}}
+	status := &genpinv1.ClusterStatus{
+		Coordinators: []*genpinv1.CoordinatorStatus{
+			{Publication: &genpinv1.Publication{}, Sources: []*genpinv1.SourceState{source}},
+		},
+		OutboxNodes: []*genpinv1.OutboxStatus{{Streams: []*genpinv1.StreamState{{SourceStatus: text}}}},
+	}
+	var output strings.Builder
+	require.NoError(t, writeAlignedText(&output, status, writeStatus))
+	assert.Equal(t, 3, strings.Count(output.String(), ` "first\nsecond"`), output.String())
+}
