@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"reflect"
 	"strconv"
 	"time"
@@ -12,6 +13,7 @@ import (
 )
 
 // Operand is a value that a property can be compared with. Its Go type decides the comparison's type: text, number or time.
+// A json.Number is a number.
 type Operand interface {
 	~string | ~bool | ~int | ~int32 | ~int64 | ~uint | ~uint32 | ~uint64 | ~float32 | ~float64 | time.Time
 }
@@ -94,6 +96,8 @@ func formatOperand(value reflect.Value) (string, genpinv1.ValueType) {
 		return strconv.FormatUint(value.Uint(), 10), number
 	case value.CanFloat():
 		return strconv.FormatFloat(value.Float(), 'g', -1, value.Type().Bits()), number
+	case value.Type() == reflect.TypeFor[json.Number]():
+		return value.String(), number
 	case value.Kind() == reflect.Bool:
 		return strconv.FormatBool(value.Bool()), genpinv1.ValueType_VALUE_TYPE_TEXT
 	case value.Kind() == reflect.String:

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ func TestOperandsKeepTheirValueAndType(t *testing.T) {
 		"VALUE_TYPE_NUMBER 9007199254740993":     LessThan("p", int64(1<<53+1)),
 		"VALUE_TYPE_NUMBER 0.1":                  AtMost("p", float32(0.1)),
 		"VALUE_TYPE_NUMBER 1000000000":           GreaterThan("p", time.Second),
+		"VALUE_TYPE_NUMBER 19.90":                LessThan("p", json.Number("19.90")),
 		"VALUE_TYPE_TEXT true":                   Equal("p", true),
 		"VALUE_TYPE_TIME 2029-12-31T23:00:00.5Z": AtLeast("p", time.Date(2030, 1, 1, 0, 0, 0, 5e8, time.FixedZone("", 3600))),
 	} {
