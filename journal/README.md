@@ -95,6 +95,8 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 
 ## Measurements
 
+- Results of `8aafbad`, run by run: [one machine](results-one-machine.md), [many machines](results-many-machines.md), [search](results-search.md),
+  [other workloads](results-workloads.md), [capture](results-capture.md), [faults](results-faults.md)
 - [Baseline](baseline.md)
 - [Read latency at the peak](peak-latency.md)
 - [The comparison with PostgreSQL](peer-comparison.md)
@@ -116,4 +118,5 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [A record check of `b6b4f0a`](record-check.md)
 - [Promises of the parts that are new since a358601](promises-of-new-parts.md)
 - [Adapted reproductions, and a check of changed tests](adapted-reproductions.md)
+- [Bugs of other systems, as tests](bugs-of-other-systems.md)
 - [Leads that did not become bugs](leads.md)

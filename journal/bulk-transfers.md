@@ -1,6 +1,6 @@
 # Bulk transfers: the initial load, shard copies and restarts
 
-The machines are those of `docs/performance-cluster.md`. Every figure is one run.
+The machines are those of `journal/results-many-machines.md`. Every figure is one run.
 
 ## The initial load with one outbox set
 

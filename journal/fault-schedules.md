@@ -232,7 +232,7 @@ checkpoint and a backup every 10 s, so a stalled disk is the best guess; nothing
 
 ## Raw figures of the final runs
 
-32 virtual CPUs, `local`'s rates, 200,000 customers; docs/fault-tolerance.md has the commands. Run 1 used another virtual machine than runs 2 and 3. Times are ms. `e` counts all errors, `unexp` those that the schedule
+32 virtual CPUs, `local`'s rates, 200,000 customers; journal/results-faults.md has the commands. Run 1 used another virtual machine than runs 2 and 3. Times are ms. `e` counts all errors, `unexp` those that the schedule
 does not allow, `v` violations; `st` is steal time in cores and `lag` the generator's p99 schedule lag. In `overload`, a pair is the first and the second half.
 
 ```text

@@ -1,6 +1,6 @@
 # The comparison with PostgreSQL
 
-**Problem.** Twice PostgreSQL's reads per core, on six cores, with the generator on two. The figures are in `docs/performance-workloads.md`: genpin needs less than
+**Problem.** Twice PostgreSQL's reads per core, on six cores, with the generator on two. The figures are in `journal/results-workloads.md`: genpin needs less than
 half the CPU time for a read, but **its highest rate with a p99 of 10 ms is 1.1 to 1.4 times PostgreSQL's, not twice it.**
 
 All runs were on four 8-core virtual machines whose hosts also ran other jobs. A context switch cost 50 to 70 µs. The p99 of one setting differed by up to 3× between
@@ -83,7 +83,7 @@ The machine explains most of it. Two differences may come from the code, and the
 
 ## With enough cores for the generator
 
-Two cores limited the generator before the servers, so both systems got 16 cores for their load, and the same six for the servers (Zen 3, `9e4b41a`, three alternating runs; docs/performance-workloads.md).
+Two cores limited the generator before the servers, so both systems got 16 cores for their load, and the same six for the servers (Zen 3, `9e4b41a`, three alternating runs; journal/results-workloads.md).
 genpin's p99 in ms, by offered rate:
 
 | Run | Withheld by the host, cores | 12k | 16k | 18k | 20k | 22k | 24k | 28k | 32k | 36k | PostgreSQL's reads/s |

@@ -4,7 +4,7 @@
 82% of the int8 codes and took 1,581 µs instead of 29. With their common component (`debianraw`) the int8 bound was loose too: 1,631 rows were re-ranked. `words` is 100k spaCy word vectors.
 
 All times are CPU µs a top-20 query on a Zen 5 virtual machine at a load of 15 to 140 on 32 cores. Repeats differ by up to 1.5×, so old and new ran side by side.
-"AVX2" is the same processor with AVX-512 switched off. `docs/performance-search.md` has the final table.
+"AVX2" is the same processor with AVX-512 switched off. `journal/results-search.md` has the final table.
 
 ## Choosing the bound
 

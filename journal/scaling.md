@@ -1,6 +1,6 @@
 # Scaling to many machines
 
-The sections before "The third round" describe versions with one process for each shard. The current figures, and the machines, are in `docs/performance-cluster.md`. Every run was made once, on shared hosts whose speed changed from
+The sections before "The third round" describe versions with one process for each shard. The current figures, and the machines, are in `journal/results-many-machines.md`. Every run was made once, on shared hosts whose speed changed from
 minute to minute, so none of the comparisons below meets the standard of three alternating runs.
 
 ## Cheap checks first

@@ -4,7 +4,7 @@
 half of a replica. AVX2 was three times slower than VNNI. This entry changes the design of `vector-search.md`.
 
 All figures are from one 8-core Zen 5 virtual machine on a shared host, without hardware counters. "Old" is the index of 858f5eb, in the final tables inside the same
-servers as "new". Lists are alternating runs in order; a single number is a single run. "In situ" is the cluster of `docs/performance-search.md`, and `BenchmarkReplica` imitates it.
+servers as "new". Lists are alternating runs in order; a single number is a single run. "In situ" is the cluster of `journal/results-search.md`, and `BenchmarkReplica` imitates it.
 
 ## Roofline
 

@@ -1,4 +1,4 @@
-# Many machines; run it with --config. docs/performance-cluster.md has the layout, which adds a document host to each gateway.
+# Many machines; run it with --config. journal/results-many-machines.md has the layout, which adds a document host to each gateway.
 customer_count: 40000000
 feature_group_count: 4
 features_per_group: 50
