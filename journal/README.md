@@ -112,6 +112,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 
 - [Simulating the whole cluster](simulation.md)
 - [The independent audit](audit.md)
+- [The audit's counts](results-audit.md)
 - [Checking every answer at full rate](benchmark-checker.md)
 - [Fault injection inside the process](fault-injection.md)
 - [Fault schedules, and what they found](fault-schedules.md)
