@@ -39,6 +39,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 
 - [Store engine: memory-resident against Pebble](store-engine.md)
 - [Store hosts](store-hosts.md)
+- [The built-in store host: thresholds and timing](built-in-host.md)
 - [The store replica's runtime](store-replica.md)
 - [Store checkpoints and backups](store-checkpoints.md)
 - [What a version carries, and one data model for three stores](version-tags.md)
