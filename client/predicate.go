@@ -106,10 +106,11 @@ func formatOperand(value reflect.Value) (string, genpinv1.ValueType) {
 	return value.Interface().(time.Time).UTC().Format(time.RFC3339Nano), genpinv1.ValueType_VALUE_TYPE_TIME
 }
 
-// requireAppliedPredicates returns callback or, if request has a predicate, one that refuses the unfiltered answer of a
-// gateway that does not know predicates.
+// requireAppliedPredicates returns callback or, if request has a predicate or a reverse hop, one that refuses the
+// answer of a gateway that knows neither.
 func requireAppliedPredicates(request *genpinv1.GetContextRequest, callback EncodedReadCallback) EncodedReadCallback {
-	if len(request.GetWalk().GetFilters()) == 0 && request.GetDocuments().GetPredicate() == nil {
+	isPlainWalk := len(request.GetWalk().GetFilters()) == 0 && len(request.GetWalk().GetReverseHops()) == 0
+	if isPlainWalk && request.GetDocuments().GetPredicate() == nil {
 		return callback
 	}
 	return func(encodedResponse []byte, err error) {
@@ -118,7 +119,7 @@ func requireAppliedPredicates(request *genpinv1.GetContextRequest, callback Enco
 			isApplied = isApplied || fields.Number == fieldnumber.GetContextResponseHasAppliedPredicates && fields.Integer != 0
 		}
 		if err == nil && !isApplied {
-			callback(nil, apierror.New(apierror.UpgradeIncomplete, "the gateway has ignored the request's predicates; upgrade every gateway"))
+			callback(nil, apierror.New(apierror.UpgradeIncomplete, "the gateway has ignored the request's predicates or reverse hops; upgrade every gateway"))
 			return
 		}
 		callback(encodedResponse, err)

@@ -33,6 +33,7 @@ const (
 	GenerationNotPublished Reason = "GENERATION_NOT_PUBLISHED"
 	StalenessExceeded      Reason = "STALENESS_EXCEEDED"
 	InvalidItem            Reason = "INVALID_ITEM"
+	ReverseEdgesIncomplete Reason = "REVERSE_EDGES_INCOMPLETE"
 	CapabilityMissing      Reason = "CAPABILITY_MISSING"
 	SourceLagging          Reason = "SOURCE_LAGGING"
 	StoreLagging           Reason = "STORE_LAGGING"
@@ -65,6 +66,7 @@ var codeByReason = map[Reason]codes.Code{
 	GenerationNotPublished: codes.FailedPrecondition,
 	StalenessExceeded:      codes.FailedPrecondition,
 	InvalidItem:            codes.FailedPrecondition,
+	ReverseEdgesIncomplete: codes.FailedPrecondition,
 	CapabilityMissing:      codes.FailedPrecondition,
 	SourceLagging:          codes.FailedPrecondition,
 	StoreLagging:           codes.Unavailable,

@@ -95,6 +95,7 @@ func describeSchema(schema *genpinv1.Schema) string {
 	return formatNameList("Feature groups", groups) +
 		formatNameList("Unique keys", schema.GetUniqueKeys()) +
 		formatNameList("Edge types", schema.GetEdgeTypes()) +
+		formatNameList("Reversible edge types", schema.GetReversibleEdgeTypes()) +
 		formatNameList("Labels", schema.GetLabels())
 }
 

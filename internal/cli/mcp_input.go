@@ -40,6 +40,7 @@ type toolInput struct {
 
 type toolHop struct {
 	EdgeType  string `json:"edge_type"`
+	Reverse   bool   `json:"reverse,omitempty" jsonschema:"Follow a reversible edge type from target to source."`
 	WhereEdge string `json:"where_edge,omitempty" jsonschema:"Predicate on the properties of the edge."`
 	WhereNode string `json:"where_node,omitempty" jsonschema:"Predicate on the properties of the node that it leads to."`
 	Features  bool   `json:"features,omitempty" jsonschema:"Also read the features of those nodes."`
@@ -93,6 +94,9 @@ func (input toolInput) convertToFlags() (*readFlags, error) {
 	}
 	for index, hop := range input.Walk {
 		flags.walk.EdgeTypes = append(flags.walk.EdgeTypes, hop.EdgeType)
+		if hop.Reverse {
+			flags.walk.ReverseHops = append(flags.walk.ReverseHops, uint32(index+1))
+		}
 		filter := &genpinv1.HopFilter{Hop: uint32(index + 1)}
 		var edgeErr, nodeErr error
 		filter.Edge, edgeErr = parseOptionalPredicate("where_edge", hop.WhereEdge)

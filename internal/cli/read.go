@@ -49,6 +49,7 @@ type readFlags struct {
 	filters, walkFilters []string
 	predicates           predicateFlags
 	entities             entityFlags
+	reverseHops          []uint
 	ownerHop             uint32
 	sessionToken         string
 	leaseToken           string
@@ -88,6 +89,7 @@ func newReadCommand() *cobra.Command {
 	flags.StringSliceVar(&options.features.Groups, "groups", nil, "feature groups (default: all)")
 	flags.BoolVar(&options.omitsFeatures, "omit-features", false, "read no features of ID")
 	flags.StringSliceVar(&options.walk.EdgeTypes, "walk", nil, "edge types to follow, one for each hop")
+	flags.UintSliceVar(&options.reverseHops, "reverse-hops", nil, "hops of --walk that follow their edges from target to source; the first is 1")
 	flags.StringVar(&options.walk.StartNodeId, "start-node", "", "node at which the walk starts (default: ID)")
 	flags.Uint32Var(&options.walk.PageSize, "page-size", 0, "most steps of the walk (default 1000)")
 	flags.StringVar(&options.walk.PageToken, "page-token", "", "continue the walk of an earlier read")
@@ -119,6 +121,9 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 		return nil, err
 	}
 	f.features.Groups, f.walk.EdgeTypes = trimElements(f.features.Groups), trimElements(f.walk.EdgeTypes)
+	for _, hop := range f.reverseHops {
+		f.walk.ReverseHops = append(f.walk.ReverseHops, convertHop(hop))
+	}
 	fromFlags := &genpinv1.GetContextRequest{SessionToken: f.sessionToken, LeaseToken: f.leaseToken}
 	if command.Flags().Changed("max-staleness") {
 		fromFlags.MaxStaleness = durationpb.New(f.maxStaleness)
@@ -230,7 +235,11 @@ func writeContext(
 	}
 	for _, step := range response.Walk.GetSteps() {
 		edge := strings.TrimSpace(quoteIfUnsafe(request.Walk.EdgeTypes[step.Hop-1]) + " " + formatFields(step.EdgeProperties))
-		fmt.Fprintf(writer, "  %s%s -> %s\t%s\n", strings.Repeat("  ", int(step.Hop)), edge, step.Target.GetId(), formatNode(step.Target))
+		arrow := "->"
+		if slices.Contains(request.Walk.ReverseHops, step.Hop) {
+			arrow = "<-"
+		}
+		fmt.Fprintf(writer, "  %s%s %s %s\t%s\n", strings.Repeat("  ", int(step.Hop)), edge, arrow, step.Target.GetId(), formatNode(step.Target))
 	}
 	if token := response.Walk.GetNextPageToken(); token != "" {
 		fmt.Fprintf(writer, "  more steps may follow: %s %s\n", style.pageTokenName, token)

@@ -44,8 +44,7 @@ func (f *entityFlags) completeFeatureQuery(query *genpinv1.FeatureQuery, id stri
 		query.Entities = append(query.Entities, &genpinv1.EntityReference{Id: otherID})
 	}
 	for _, hop := range f.hops {
-		// A larger number stays out of range for the gateway.
-		query.Entities = append(query.Entities, &genpinv1.EntityReference{WalkHop: new(uint32(min(hop, 1<<31)))})
+		query.Entities = append(query.Entities, &genpinv1.EntityReference{WalkHop: new(convertHop(hop))})
 	}
 	if len(query.Entities) == 0 {
 		query.EntityId = id
@@ -54,6 +53,9 @@ func (f *entityFlags) completeFeatureQuery(query *genpinv1.FeatureQuery, id stri
 	}
 	return nil
 }
+
+// convertHop returns hop, or for a larger number one that is also out of range for the gateway.
+func convertHop(hop uint) uint32 { return uint32(min(hop, 1<<31)) }
 
 // completeWalkQuery sets the start of query, unless it has one. It follows completeFeatureQuery.
 func (f *entityFlags) completeWalkQuery(query *genpinv1.WalkQuery, id string) {

@@ -125,6 +125,15 @@ func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
 	}
 	writeTable(writer, "EDGE TYPE", rows)
 	rows = nil
+	for _, edgeType := range schema.ReversibleEdgeTypes {
+		state := "being backfilled"
+		if edgeType.CompleteGeneration != 0 {
+			state = fmt.Sprint("complete since generation ", edgeType.CompleteGeneration)
+		}
+		rows = append(rows, quoteIfUnsafe(edgeType.Name)+"\t"+state)
+	}
+	writeTable(writer, "REVERSIBLE EDGE TYPE\tREVERSE EDGES", rows)
+	rows = nil
 	for _, label := range schema.Labels {
 		rows = append(rows, label.Name)
 	}

@@ -123,6 +123,17 @@ func (b *Builder) AddMutation(shard int, mutation *genpinv1.Mutation) error {
 	return err
 }
 
+// IterateSections yields each shard with the encoded MutationList of its added mutations.
+func (b *Builder) IterateSections() iter.Seq2[int, []byte] {
+	return func(yield func(int, []byte) bool) {
+		for _, shard := range b.usedShards {
+			if !yield(int(shard), b.sections[shard]) {
+				return
+			}
+		}
+	}
+}
+
 // GetSize returns what the entry adds to its partition's byte count if it is a data entry.
 func (b *Builder) GetSize() uint64 { return uint64(b.bodyLength) + overheadBytes }
 

@@ -1,19 +1,13 @@
 package outbox
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"io"
-	"math/rand/v2"
 	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
@@ -31,7 +25,7 @@ type listingService struct {
 	cuts   cutlog.Log
 }
 
-// ListItems implements AppendService. It reads a replica's checkpoint, which every store adapter can produce.
+// ListItems implements AppendService.
 func (s *listingService) ListItems(request *genpinv1.ListItemsRequest, call grpc.ServerStreamingServer[genpinv1.ListItemsResponse]) error {
 	if err := s.layout.CheckShard(request.Store, request.Shard); err != nil {
 		return err
@@ -43,110 +37,42 @@ func (s *listingService) ListItems(request *genpinv1.ListItemsRequest, call grpc
 	if request.MinGeneration > head.Generation {
 		return apierror.NewInvalidField("min_generation", request.MinGeneration, "the newest generation is %d", head.Generation)
 	}
-	shard := &genpinv1.ShardIdentity{
-		ClusterId: s.node.Config.ClusterID, Store: request.Store, Shard: request.Shard, ShardCount: s.layout.GetShardCount(request.Store),
+	lister := itemLister{shard: s.newShardIdentity(request.Store, request.Shard), onlyInvalid: request.OnlyInvalid, send: call.Send}
+	scanner := shardScanner{node: s.node, cuts: s.cuts, shard: lister.shard, visit: lister.addRow}
+	if err := scanner.scanRows(call.Context(), max(request.MinGeneration, 1)); err != nil {
+		return err
 	}
-	lister := itemLister{node: s.node, shard: shard, onlyInvalid: request.OnlyInvalid, send: call.Send}
-	return lister.listItems(call.Context(), head.HistoryId, max(request.MinGeneration, 1))
+	return lister.sendItems()
+}
+
+// scanGraphShard is a backfill.ScanShard.
+func (s *listingService) scanGraphShard(
+	ctx context.Context, shard uint32, minGeneration uint64, visit func(storekit.Version) error,
+) error {
+	scanner := shardScanner{node: s.node, cuts: s.cuts, shard: s.newShardIdentity(genpinv1.Store_STORE_GRAPH, shard), visit: visit}
+	return scanner.scanRows(ctx, minGeneration)
+}
+
+func (s *listingService) newShardIdentity(store genpinv1.Store, shard uint32) *genpinv1.ShardIdentity {
+	return &genpinv1.ShardIdentity{
+		ClusterId: s.node.Config.ClusterID, Store: store, Shard: shard, ShardCount: s.layout.GetShardCount(store),
+	}
 }
 
 // itemLister sends the live items of one shard.
 type itemLister struct {
-	node  *node.Node
 	shard *genpinv1.ShardIdentity
 	send  func(*genpinv1.ListItemsResponse) error
 	// onlyInvalid makes the lister send marks instead of items.
 	onlyInvalid bool
 
-	// key and subkey identify the row of the previous version.
-	key    []byte
-	subkey []byte
-	items  []*genpinv1.Item
-	marks  []*genpinv1.MarkInvalid
+	items []*genpinv1.Item
+	marks []*genpinv1.MarkInvalid
 }
 
-func (l *itemLister) listItems(ctx context.Context, historyID, minGeneration uint64) error {
-	replica, err := l.findReplica(ctx, minGeneration)
-	if err != nil {
-		return err
-	}
-	err = l.readCheckpoint(ctx, replica, &genpinv1.FetchCheckpointRequest{HistoryId: historyID, AfterGeneration: minGeneration - 1, Shard: &l.shard.Shard})
-	if err == nil {
-		return l.sendItems()
-	}
-	failure := apierror.FromError(err)
-	if failure.Reason == "" && failure.Code != codes.Unimplemented {
-		failure = apierror.New(apierror.StoreUnavailable, "cannot read the items of %s: %v", replica.Node, err)
-	}
-	return failure.WithShard(l.shard.Store, int(l.shard.Shard))
-}
-
-// findReplica returns a random one of the shard's replicas that have minGeneration, so that retries try others.
-func (l *itemLister) findReplica(ctx context.Context, minGeneration uint64) (*genpinv1.ReplicaIdentity, error) {
-	for _, coordinator := range l.node.Members.Coordinators.ListMembers() {
-		var candidates []*genpinv1.ReplicaIdentity
-		for _, replica := range l.listReplicas(ctx, coordinator.Name) {
-			identity := replica.Report.GetIdentity()
-			isOfShard := identity.GetStore() == l.shard.Store && identity.GetShard() == l.shard.Shard
-			if isOfShard && replica.IsConnected && replica.Report.DurableGeneration >= minGeneration {
-				candidates = append(candidates, identity)
-			}
-		}
-		if len(candidates) > 0 {
-			return candidates[rand.IntN(len(candidates))], nil
-		}
-	}
-	failure := apierror.New(apierror.StoreLagging, "no replica is known to have generation %d", minGeneration)
-	return nil, failure.WithShard(l.shard.Store, int(l.shard.Shard))
-}
-
-// listReplicas returns nothing unless the coordinator answers and leads.
-func (l *itemLister) listReplicas(ctx context.Context, coordinator string) []*genpinv1.ReplicaStatus {
-	connection, err := l.node.Dial(coordinator)
-	if err != nil {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, l.node.Timing.GetPeerTimeout())
-	defer cancel()
-	status, _ := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
-	return status.GetReplicas()
-}
-
-func (l *itemLister) readCheckpoint(ctx context.Context, replica *genpinv1.ReplicaIdentity, request *genpinv1.FetchCheckpointRequest) error {
-	connection, err := l.node.DialNode(replica.Node, replica.Address)
-	if err != nil {
-		return err
-	}
-	call, err := genpinv1.NewCheckpointServiceClient(connection).FetchCheckpoint(ctx, request)
-	if err != nil {
-		return err
-	}
-	reader, err := checkpoint.NewReader(checkpoint.NewTransferReader(call), l.shard)
-	if err != nil {
-		return err
-	}
-	for {
-		chunk, err := reader.ReadChunk()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil {
-			err = storekit.VisitVersions(chunk, l.addVersion)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// addVersion lists a row if its first version in the checkpoint, which is its newest, is a put.
-func (l *itemLister) addVersion(version storekit.Version) error {
-	if bytes.Equal(version.Key, l.key) && bytes.Equal(version.Subkey, l.subkey) {
-		return nil
-	}
-	l.key = append(l.key[:0], version.Key...)
-	l.subkey = append(l.subkey[:0], version.Subkey...)
-	if version.Delete {
+// addRow lists the item of a row. A reverse edge is none, because no producer can write or delete it.
+func (l *itemLister) addRow(version storekit.Version) error {
+	if l.shard.Store == genpinv1.Store_STORE_GRAPH && schema.IsReverse(version.Subkey) {
 		return nil
 	}
 	if err := l.addPut(version); err != nil || len(l.items)+len(l.marks) < maxListedItemCount {

@@ -168,7 +168,9 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	if groups.sequencer != nil {
 		tasks = append(tasks, groups.sequencer.run, groups.monitorLinks, groups.epochClaimer.run)
 		control.formatRaiser = newFormatRaiser(groups.sequencer)
-		tasks = append(tasks, control.formatRaiser.Run)
+		tasks = append(tasks, control.formatRaiser.Run, func(ctx context.Context) error {
+			return backfills.RunReverseBackfills(ctx, n.Logger, appends.scanGraphShard)
+		})
 	}
 	return tasks, nil
 }

@@ -56,6 +56,9 @@ func CheckFormat(addition *genpinv1.Schema, formatVersion uint32) error {
 	if len(addition.GetEdgeTypes()) > 0 || len(addition.GetLabels()) > 0 || len(addition.GetUniqueKeys()) > 0 {
 		return format.Require(formatVersion, format.V4, "declaring edge_types, labels or unique_keys")
 	}
+	if len(addition.GetReversibleEdgeTypes()) > 0 {
+		return format.Require(formatVersion, format.V4, "declaring reversible_edge_types")
+	}
 	if len(addition.GetVectors()) > 0 {
 		return format.Require(formatVersion, format.V4, "adding named vectors")
 	}
@@ -66,6 +69,12 @@ func CheckFormat(addition *genpinv1.Schema, formatVersion uint32) error {
 func extendDeclarations(schema, addition *genpinv1.Schema) (err *apierror.Error) {
 	schema.EdgeTypes, err = appendMissing("edge_types", schema.EdgeTypes, addition.GetEdgeTypes(),
 		func(name string) *genpinv1.EdgeTypeSchema { return &genpinv1.EdgeTypeSchema{Name: name} })
+	if err != nil {
+		return err
+	}
+	schema.ReversibleEdgeTypes, err = appendMissing(
+		"reversible_edge_types", schema.ReversibleEdgeTypes, addition.GetReversibleEdgeTypes(),
+		func(name string) *genpinv1.ReversibleEdgeType { return &genpinv1.ReversibleEdgeType{Name: name} })
 	if err != nil {
 		return err
 	}

@@ -52,6 +52,9 @@ func Stamp(previous, changed *genpinv1.Schema, generation uint64) {
 	for _, edgeType := range changed.EdgeTypes[len(previous.GetEdgeTypes()):] {
 		edgeType.FirstGeneration = generation
 	}
+	for _, edgeType := range changed.ReversibleEdgeTypes[len(previous.GetReversibleEdgeTypes()):] {
+		edgeType.FirstGeneration = generation
+	}
 	for _, label := range changed.Labels[len(previous.GetLabels()):] {
 		label.FirstGeneration = generation
 	}
@@ -96,6 +99,12 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 		}
 	}
 	projected.EdgeTypes = removeLater(projected.EdgeTypes, generation)
+	projected.ReversibleEdgeTypes = removeLater(projected.ReversibleEdgeTypes, generation)
+	for _, edgeType := range projected.ReversibleEdgeTypes {
+		if edgeType.CompleteGeneration > generation {
+			edgeType.CompleteGeneration = 0
+		}
+	}
 	projected.UniqueKeys = removeLater(projected.UniqueKeys, generation)
 	projected.Labels = removeLater(projected.Labels, generation)
 	return projected

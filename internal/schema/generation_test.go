@@ -27,7 +27,7 @@ func drawDrop(random *rand.Rand) *genpinv1.DropFromSchemaRequest {
 func drawAddition(random *rand.Rand) *genpinv1.Schema {
 	// The outbox ignores the stamps of a request.
 	const stamp = 1000
-	switch random.IntN(8) {
+	switch random.IntN(9) {
 	case 0:
 		documents := &genpinv1.DocumentSchema{Dimension: 2, Metric: genpinv1.Metric_METRIC_COSINE, FirstGeneration: stamp}
 		return &genpinv1.Schema{Documents: documents}
@@ -35,6 +35,9 @@ func drawAddition(random *rand.Rand) *genpinv1.Schema {
 		return &genpinv1.Schema{EdgeTypes: []*genpinv1.EdgeTypeSchema{{Name: drawName(random), FirstGeneration: stamp}}}
 	case 3:
 		return &genpinv1.Schema{UniqueKeys: []*genpinv1.UniqueKeySchema{{Name: drawName(random), FirstGeneration: stamp}}}
+	case 4:
+		edgeType := &genpinv1.ReversibleEdgeType{Name: drawName(random), FirstGeneration: stamp, CompleteGeneration: stamp}
+		return &genpinv1.Schema{ReversibleEdgeTypes: []*genpinv1.ReversibleEdgeType{edgeType}}
 	case 2:
 		return &genpinv1.Schema{Labels: []*genpinv1.LabelSchema{{Name: drawName(random), FirstGeneration: stamp}}}
 	}

@@ -45,7 +45,7 @@ func DecodeCursor(encoded []byte, startID string, edgeTypes []string, filters *F
 		return nil, errMalformedCursor
 	}
 	if binary.BigEndian.Uint64(encoded) != hashQuery(startID, edgeTypes, filters) {
-		return nil, errors.New("the token belongs to a walk with another start_node_id or other edge_types or filters")
+		return nil, errors.New("the token belongs to a walk with another start_node_id or other edge_types, reverse_hops or filters")
 	}
 	var cursor [][]byte
 	rest := encoded[hashBytes:]

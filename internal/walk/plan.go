@@ -219,8 +219,10 @@ func (w *Walker) isPossibleScan(v *vertex, edges []storewire.Row, result *storew
 		return len(edges) == 0 && !result.HasMore
 	}
 	prefixLength := w.getPrefixLength(v)
+	isReverse := schema.IsReverse(w.query.EdgeTypes[v.hop])
 	for index := range edges {
-		if len(edges[index].Subkey) <= prefixLength {
+		lacksHeader := isReverse && len(edges[index].Value) < schema.ReverseHeaderBytes
+		if len(edges[index].Subkey) <= prefixLength || lacksHeader {
 			return false
 		}
 	}
@@ -253,16 +255,22 @@ func (w *Walker) addNode(v *vertex, row *storewire.Row) {
 
 func (w *Walker) addEdges(v *vertex, edges []storewire.Row, scannedThrough []byte) {
 	prefixLength := w.getPrefixLength(v)
+	isReverse := schema.IsReverse(w.query.EdgeTypes[v.hop])
 	for index := range edges {
 		edge := &edges[index]
+		value := edge.Value
+		generation := edge.Generation
+		if isReverse {
+			value, generation = schema.DecodeReverseValue(value)
+		}
 		child := w.pool.getVertex(v.hop + 1)
 		child.id = append(child.id, edge.Subkey[prefixLength:]...)
 		// The target of a rejected edge is never read.
-		child.isLoaded = w.query.Filters.rejectsEdge(child.hop, edge.Value)
+		child.isLoaded = w.query.Filters.rejectsEdge(child.hop, value)
 		if !child.isLoaded {
-			child.edge = append(child.edge, edge.Value...)
+			child.edge = append(child.edge, value...)
 		}
-		child.edgeGeneration = edge.Generation
+		child.edgeGeneration = generation
 		v.addChild(child)
 		w.largestBytes = max(w.largestBytes, len(edge.Value))
 	}

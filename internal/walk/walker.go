@@ -22,7 +22,8 @@ import (
 
 // Query describes a walk. The Walker retains its slices.
 type Query struct {
-	StartID   string
+	StartID string
+	// EdgeTypes has the result of schema.FormatReverseType for a reverse hop.
 	EdgeTypes []string
 	// Filters is nil if the walk has none.
 	Filters *Filters

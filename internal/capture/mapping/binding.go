@@ -229,6 +229,8 @@ func (b *Binding) ExtendSchema(current *genpinv1.Schema) (*genpinv1.Schema, erro
 			addition.FeatureGroups[0].Columns, err = b.listFeatureColumns(item, schema.NewIndex(current).GetGroup(item.name))
 		case item.kind == uniqueKeyKind:
 			addition.UniqueKeys = []*genpinv1.UniqueKeySchema{{Name: item.name}}
+		case item.isReversible:
+			addition.ReversibleEdgeTypes = []*genpinv1.ReversibleEdgeType{{Name: item.name}}
 		case item.kind == vectorKind:
 			addition.Vectors = []*genpinv1.VectorSchema{{Name: item.name, Dimension: b.getDimension(item), Metric: metric}}
 		case item.vectorIndex >= 0:

@@ -78,6 +78,7 @@ type edgeMapping struct {
 	Type       string            `yaml:"type"`
 	Source     template          `yaml:"source"`
 	Target     template          `yaml:"target"`
+	Reversible bool              `yaml:"reversible"`
 	Properties columnSelection   `yaml:"properties"`
 	Rename     map[string]string `yaml:"rename"`
 }
@@ -136,6 +137,8 @@ type itemMapping struct {
 	document documentMapping
 	// isTextDigest is set if document.Text names a column with the digest of a text.
 	isTextDigest bool
+	// isReversible is set if the schema must have the type of an edge in reversible_edge_types.
+	isReversible bool
 }
 
 var (
@@ -296,7 +299,10 @@ func (t *Table) complete() error {
 		t.items = append(t.items, itemMapping{kind: nodeKind, name: m.Type, templates: []template{m.ID}, selection: m.Properties, rename: m.Rename})
 	}
 	for _, m := range t.Edges {
-		t.items = append(t.items, itemMapping{kind: edgeKind, name: m.Type, templates: []template{m.Source, m.Target}, selection: m.Properties, rename: m.Rename})
+		t.items = append(t.items, itemMapping{
+			kind: edgeKind, name: m.Type, templates: []template{m.Source, m.Target}, selection: m.Properties, rename: m.Rename,
+			isReversible: m.Reversible,
+		})
 	}
 	for _, m := range t.Keys {
 		t.items = append(t.items, itemMapping{kind: uniqueKeyKind, name: m.Name, templates: []template{m.Value, m.Entity}})

@@ -40,7 +40,7 @@ func (r *Read) startWalks() *apierror.Error {
 			return err
 		}
 	}
-	query := walk.Query{StartID: startID, EdgeTypes: r.walkQuery.EdgeTypes, Filters: r.walkFilters, Collectors: r.collectors}
+	query := walk.Query{StartID: startID, EdgeTypes: r.storedEdgeTypes, Filters: r.walkFilters, Collectors: r.collectors}
 	if len(r.collectors) > 0 && r.getCollectingPart() == filterPart {
 		r.filterWalker = new(walk.Walker)
 		if err := r.startWalk(filterPart, query); err != nil {
@@ -59,7 +59,8 @@ func (r *Read) startWalk(p part, query walk.Query) *apierror.Error {
 	walker.Start(query, &workspace.vertices)
 	walker.SetRoundBytes(min(workspace.MaxWorkBytes/roundShareDivisor, maxRoundBytes))
 	startID := getBytes(query.StartID)
-	fitsHostWalk := query.Filters.FitsHostWalk() && !query.CollectsIDs() && query.StartID != absentNodeID
+	// The store protocol has no reverse hop, so an adapter needs no change for one.
+	fitsHostWalk := query.Filters.FitsHostWalk() && !query.CollectsIDs() && !r.hasReverseHops() && query.StartID != absentNodeID
 	if !fitsHostWalk || !r.stores.CanRunWalk(startID) {
 		return r.advanceWalk(p)
 	}

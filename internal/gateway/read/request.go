@@ -38,6 +38,8 @@ type request struct {
 	keys []requestedKey
 	// pagePayload is that of the page token. It is decoded into cursor once the start of the walk is known.
 	pagePayload []byte
+	// storedEdgeTypes has, for each hop, the type of the rows that it follows.
+	storedEdgeTypes []string
 	// walkFilters is nil if the walk has none.
 	walkFilters    *walk.Filters
 	predicateSizes predicate.SizeChecker
@@ -175,6 +177,9 @@ func (r *request) checkWalkQuery() *apierror.Error {
 	}
 	query.PageSize = cmp.Or(query.PageSize, limits.DefaultPageSize)
 	err := cmp.Or(r.checkWalkStart(), checkNames("walk.edge_types", query.EdgeTypes, limits.MaxWalkHops))
+	if err == nil {
+		err = r.setStoredEdgeTypes()
+	}
 	if err != nil {
 		return err
 	}
@@ -323,7 +328,7 @@ func (r *Read) decodeSessionToken() (highest uint64, _ *apierror.Error) {
 // decodeCursor sets r.cursor from the page token, which must belong to the walk from startID.
 func (r *request) decodeCursor(startID string) *apierror.Error {
 	var err error
-	if r.cursor, err = walk.DecodeCursor(r.pagePayload, startID, r.walkQuery.EdgeTypes, r.walkFilters); err != nil {
+	if r.cursor, err = walk.DecodeCursor(r.pagePayload, startID, r.storedEdgeTypes, r.walkFilters); err != nil {
 		return apierror.NewInvalidField("walk.page_token", r.walkQuery.PageToken, "%v", err)
 	}
 	return nil

@@ -104,6 +104,9 @@ func (r *request) checkAgainstSchema(index *schema.Index) *apierror.Error {
 			return err
 		}
 	}
+	if err := r.checkReverseHops(index); err != nil {
+		return err
+	}
 	if !r.hasDocuments || r.isFetch() {
 		return nil
 	}

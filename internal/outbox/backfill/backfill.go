@@ -50,11 +50,12 @@ type Partition interface {
 }
 
 // Term is the locked state of the bulk partition's leader, which includes its uncommitted proposals.
-// Only GetNumber may be called after an unlock. The first four methods are those of partition.Leader.
+// Only GetNumber may be called after an unlock. The first five methods are those of partition.Leader.
 type Term interface {
 	GetByteCount() uint64
 	GetBackfillRecord(store genpinv1.Store, beginGeneration uint64) *outboxpb.StreamRecord
 	PlanChunk(chunk *genpinv1.BackfillChunk) (*outboxpb.StreamRecord, error)
+	PlanNextChunk(store genpinv1.Store, beginGeneration, eventCount uint64, resumePosition []byte) (*outboxpb.StreamRecord, error)
 	PlanBackfillEnd(store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) *outboxpb.StreamRecord
 
 	// GetNumber returns the Raft term.

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -43,6 +44,9 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 		return nil, err
 	}
 	backfill, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration, chunk.HistoryId)
+	if err == nil {
+		err = checkCallerOwns(backfill)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +111,7 @@ type liveCheckpoint struct {
 }
 
 // lockTermForChunk is LockTerm, but first waits until its backfill can stage, and for the chunks that were sent before this one.
+// A chunk without a sequence number follows whatever is staged.
 func (s *Service) lockTermForChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (Term, error) {
 	for orderDeadline := time.Now().Add(ChunkOrderTimeout); ; {
 		proposed := s.chunkProposed.Subscribe()
@@ -116,8 +121,9 @@ func (s *Service) lockTermForChunk(ctx context.Context, chunk *genpinv1.Backfill
 			return nil, err
 		}
 		current := term.GetBackfillRecord(chunk.Store, chunk.BeginGeneration)
+		sequence := cmp.Or(chunk.Sequence, current.GetNextSequence())
 		if current.GetPhase() != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN ||
-			chunk.Sequence < current.NextSequence || chunk.Sequence > current.NextSequence+limits.MaxPipelinedChunks {
+			sequence < current.NextSequence || sequence > current.NextSequence+limits.MaxPipelinedChunks {
 			return term, nil
 		}
 		if byteCount := term.GetByteCount(); !s.canStage(s.config.Cuts.GetHead(), current, byteCount) {
@@ -131,7 +137,7 @@ func (s *Service) lockTermForChunk(ctx context.Context, chunk *genpinv1.Backfill
 			orderDeadline = time.Now().Add(ChunkOrderTimeout)
 			continue
 		}
-		if chunk.Sequence == current.NextSequence || time.Now().After(orderDeadline) {
+		if sequence == current.NextSequence || time.Now().After(orderDeadline) {
 			return term, nil
 		}
 		term.Unlock()

@@ -24,6 +24,7 @@ func (s *Service) BeginBackfill(ctx context.Context, request *genpinv1.BeginBack
 		return nil, err
 	}
 	state, _, err := router.CallUnary(ctx, s.config.SequencerRoute, request, func() (*genpinv1.BackfillState, error) {
+		s.waitForReverseBackfill(ctx, request.Store)
 		head, err := s.config.Sequencer.CommitCommand(ctx, func(draft *sequencer.Draft) error {
 			// No cut is committed while a draft is edited, so the backfill cannot end between this check and BeginBackfill.
 			// The first release let an open backfill have the name of an ended one, and such a backfill can be resumed.
@@ -141,7 +142,11 @@ func (s *Service) EndBackfill(ctx context.Context, request *genpinv1.EndBackfill
 // returns BACKFILL_ENDED if a later backfill of its store has begun.
 func (s *Service) endLatestBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest, phase genpinv1.BackfillPhase) (*genpinv1.BackfillState, error) {
 	store, beginGeneration := request.Store, request.BeginGeneration
-	if _, err := s.findBackfill(ctx, store, beginGeneration, request.HistoryId); err != nil {
+	latest, err := s.findBackfill(ctx, store, beginGeneration, request.HistoryId)
+	if err == nil && !request.Cancel {
+		err = checkCallerOwns(latest)
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := s.stageBackfillEnd(ctx, store, beginGeneration, phase); err != nil {

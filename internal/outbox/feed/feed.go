@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/lineage"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
@@ -25,6 +26,8 @@ const HeartbeatInterval = 100 * time.Millisecond
 
 // CutLog is a node's access to the committed cuts.
 type CutLog interface {
+	// GetHead returns the newest cut that the node knows, with its schema.
+	GetHead() *cutlog.Head
 	// GetHeadCut returns the newest cut that the node knows, or nil.
 	GetHeadCut() *outboxpb.Cut
 	// GetLineage returns the lineage of the head, which covers every head that was loaded earlier.

@@ -183,6 +183,14 @@ func (c *sliceCache) splitEntries(cuts []*outboxpb.Cut) ([]*generationSlices, er
 			return nil, fmt.Errorf("read %s for generations %d to %d: %w", partition.Name, cuts[1].Generation, cuts[len(cuts)-1].Generation, err)
 		}
 	}
+	// The head never goes backwards, so its schema contains that of every cut that has been read.
+	newestSchema := c.config.Cuts.GetHead().SchemaIndex.Schema
+	for i, cut := range cuts {
+		var err error
+		if sections[i], err = appendReverseEdges(sections[i], c.config.Layout, newestSchema, cut); err != nil {
+			return nil, err
+		}
+	}
 	generations := make([]*generationSlices, 0, len(cuts)-1)
 	lengths := make([]int, 2*c.config.Layout.TotalCount)
 	for i, cut := range cuts[1:] {

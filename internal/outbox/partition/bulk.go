@@ -53,14 +53,24 @@ func (l *Leader) PlanChunk(chunk *genpinv1.BackfillChunk) (*outboxpb.StreamRecor
 	switch {
 	case chunk.Sequence < current.GetNextSequence():
 		return nil, nil
-	case current.GetPhase() != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN:
-		return nil, NewBackfillEnded(chunk.Store, chunk.BeginGeneration, current.GetPhase())
-	case chunk.Sequence > current.NextSequence:
+	case current.GetPhase() == genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN && chunk.Sequence > current.NextSequence:
 		return nil, apierror.New(apierror.SequenceGap, "sequence is %d, but the backfill continues at %d", chunk.Sequence, current.NextSequence)
 	}
+	return l.PlanNextChunk(chunk.Store, chunk.BeginGeneration, uint64(len(chunk.Events)), chunk.ResumePosition)
+}
+
+// PlanNextChunk is PlanChunk for a chunk of eventCount events that takes the next sequence number, whichever that is.
+func (l *Leader) PlanNextChunk(
+	store genpinv1.Store, beginGeneration, eventCount uint64, resumePosition []byte,
+) (*outboxpb.StreamRecord, error) {
+	current := l.GetBackfillRecord(store, beginGeneration)
+	if current.GetPhase() != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN {
+		return nil, NewBackfillEnded(store, beginGeneration, current.GetPhase())
+	}
 	record := copyBackfillRecord(current)
-	record.NextSequence, record.Checkpoint = chunk.Sequence+1, chunk.ResumePosition
-	record.StagedEventCount += uint64(len(chunk.Events))
+	record.NextSequence++
+	record.Checkpoint = resumePosition
+	record.StagedEventCount += eventCount
 	return record, nil
 }
 

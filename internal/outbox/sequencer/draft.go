@@ -87,7 +87,7 @@ func GetControlChange(cut *outboxpb.Cut, store genpinv1.Store) *genpinv1.StoreCo
 		return nil
 	}
 	control := &genpinv1.StoreControl{Schema: cut.Schema, Lineage: cut.Lineage, OpenGeneration: cut.OpenGeneration, FormatVersion: cut.FormatVersion}
-	if backfill := FindBackfill(cut, store); backfill != nil && backfill.EndGeneration == 0 {
+	if backfill := FindBackfill(cut, store); IsOpen(backfill) {
 		control.BackfillGeneration = backfill.BeginGeneration
 	}
 	return control
@@ -197,6 +197,7 @@ func (d *Draft) AddBulkEntry(next BulkEntry) error {
 		backfill.EndGeneration = d.Cut.Generation
 		d.Cut.EndedBackfills = append(d.Cut.EndedBackfills, NewBackfillState(backfill, next.Record))
 		d.changeControl(store)
+		d.completeReverseEdges(backfill)
 	}
 	d.setBackfill(backfill)
 	d.advancePartition(len(d.Cut.Offsets)-1, next.Position)
@@ -207,7 +208,7 @@ func (d *Draft) AddBulkEntry(next BulkEntry) error {
 func (d *Draft) UpdatePausedStores(limiter *HistoryLimiter) {
 	var paused []genpinv1.Store
 	for _, store := range Stores {
-		if backfill := FindBackfill(d.Cut, store); backfill != nil && backfill.EndGeneration == 0 && d.Cut.OpenGeneration != 0 && !limiter.CanAdmit(store) {
+		if backfill := FindBackfill(d.Cut, store); IsOpen(backfill) && d.Cut.OpenGeneration != 0 && !limiter.CanAdmit(store) {
 			paused = append(paused, store)
 		}
 	}
@@ -217,8 +218,8 @@ func (d *Draft) UpdatePausedStores(limiter *HistoryLimiter) {
 
 // BeginBackfill opens a backfill of store. If one with the same name is open, it records the resumption, which ends its idle time.
 func (d *Draft) BeginBackfill(store genpinv1.Store, name string) error {
-	if current := FindBackfill(d.Cut, store); current != nil && current.EndGeneration == 0 {
-		if current.Name == name {
+	if current := FindBackfill(d.Cut, store); IsOpen(current) {
+		if current.Name == name && !current.AddsReverseEdges {
 			resumed := proto.CloneOf(current)
 			resumed.ResumeGeneration, d.IsChanged = d.Cut.Generation, true
 			d.setBackfill(resumed)

@@ -12,10 +12,14 @@ func (d *Draft) ExtendSchema(addition *genpinv1.Schema) error {
 		return err
 	}
 	extended, err := schema.Extend(d.Schema, addition)
-	if err == nil {
-		d.setSchema(extended)
+	if err != nil {
+		return err
 	}
-	return err
+	if d.isEmptyHistory() {
+		schema.CompleteReverseEdges(extended, d.Cut.Generation, d.Cut.Generation)
+	}
+	d.setSchema(extended)
+	return nil
 }
 
 // DropFromSchema drops the groups and columns of request, unless they are dropped.

@@ -151,13 +151,16 @@ class AsyncClient(BaseClient, _Reader):
         edge_types: Sequence[str] = (),
         labels: Sequence[str] = (),
         unique_keys: Sequence[str] = (),
+        reversible_edge_types: Sequence[str] = (),
     ) -> int:
         """Add groups ({group: {column: type}}) and document settings, and return the schema's version.
 
         Once any edge_types or labels are declared, a read that uses another one is refused.
         """
         return await self._run(
-            self._cluster.extend_schema(feature_groups, dimension, metric, edge_types, labels, unique_keys)
+            self._cluster.extend_schema(
+                feature_groups, dimension, metric, edge_types, labels, unique_keys, reversible_edge_types
+            )
         )
 
     async def add_vector(self, name: str, dimension: int, metric: str = "cosine") -> int:

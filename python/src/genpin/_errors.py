@@ -61,6 +61,10 @@ class InvalidItemError(GenpinError):
         return self.metadata.get("column", "")
 
 
+class ReverseEdgesIncompleteError(GenpinError):
+    """The cluster had not finished the backfill of a reverse hop's edges at the read's generation."""
+
+
 class SourceLaggingError(GenpinError):
     """The read uses the data of a stream that is further behind its source than the caller has allowed."""
 
@@ -99,6 +103,7 @@ _TYPE_BY_REASON: dict[str, type[GenpinError]] = {
     "LEASE_EXPIRED": LeaseExpiredError,
     "STALENESS_EXCEEDED": StalenessExceededError,
     "INVALID_ITEM": InvalidItemError,
+    "REVERSE_EDGES_INCOMPLETE": ReverseEdgesIncompleteError,
     "SOURCE_LAGGING": SourceLaggingError,
     "OVERLOADED": OverloadedError,
     "STREAM_FENCED": StreamFencedError,

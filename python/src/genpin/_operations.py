@@ -150,8 +150,13 @@ class Cluster:
         """Read, and fetch the schema if the response has an unknown one, or an unknown group or column."""
         deadline = deadline or self.get_deadline()
         response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
-        if not response.has_applied_predicates and (request.walk.filters or request.documents.HasField("predicate")):
-            message = "UPGRADE_INCOMPLETE: the gateway has ignored the request's predicates; upgrade every gateway"
+        if not response.has_applied_predicates and (
+            request.walk.filters or request.walk.reverse_hops or request.documents.HasField("predicate")
+        ):
+            message = (
+                "UPGRADE_INCOMPLETE: the gateway has ignored the request's predicates or reverse hops; "
+                "upgrade every gateway"
+            )
             raise GenpinError(message, "FAILED_PRECONDITION", "UPGRADE_INCOMPLETE")
         groups = response.features
         history_id, schema_generation = (groups[0].history_id, groups[0].schema_generation) if groups else (0, 0)
@@ -181,14 +186,18 @@ class Cluster:
         edge_types: Sequence[str],
         labels: Sequence[str],
         unique_keys: Sequence[str],
+        reversible_edge_types: Sequence[str],
     ) -> Operation[int]:
         """Add to the schema and return its version."""
-        if any(isinstance(names, str) for names in (edge_types, labels, unique_keys)):
-            raise TypeError("edge_types, labels and unique_keys must be sequences of names, not a str")
+        if any(isinstance(names, str) for names in (edge_types, labels, unique_keys, reversible_edge_types)):
+            raise TypeError(
+                "edge_types, labels, unique_keys and reversible_edge_types must be sequences of names, not a str"
+            )
         schema = common_pb2.Schema(
             edge_types=[common_pb2.EdgeTypeSchema(name=name) for name in edge_types],
             labels=[common_pb2.LabelSchema(name=name) for name in labels],
             unique_keys=[common_pb2.UniqueKeySchema(name=name) for name in unique_keys],
+            reversible_edge_types=[common_pb2.ReversibleEdgeType(name=name) for name in reversible_edge_types],
         )
         for name, types in feature_groups.items():
             columns = [

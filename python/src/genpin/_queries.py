@@ -44,11 +44,15 @@ class Features:
 
 @dataclass(frozen=True)
 class Hop:
-    """A hop along edge_type that keeps only the steps whose edge and target node match."""
+    """A hop along edge_type that keeps only the steps whose edge and target node match.
+
+    With reverse, it follows the edges from target to source. edge_type must then be in reversible_edge_types.
+    """
 
     edge_type: str
     edge: Predicate | None = None
     node: Predicate | None = None
+    reverse: bool = False
 
 
 @dataclass(frozen=True)
@@ -129,6 +133,8 @@ def _fill_hops(query: read_pb2.WalkQuery, hops: Sequence[str | Hop]) -> None:
             query.edge_types.append(hop)
             continue
         query.edge_types.append(hop.edge_type)
+        if hop.reverse:
+            query.reverse_hops.append(number)
         edge = None if hop.edge is None else get_message("Hop.edge", hop.edge)
         node = None if hop.node is None else get_message("Hop.node", hop.node)
         if edge is not None or node is not None:
