@@ -66,6 +66,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 
 - [Predicates](predicates.md)
 - [Unique keys, and reads of several entities](unique-keys.md)
+- [Reverse hops](reverse-hops.md)
 - [Named vectors and own documents](named-vectors-and-own-documents.md)
 - [One generation through an agent's turn](mcp-turns.md)
 

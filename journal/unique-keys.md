@@ -20,9 +20,7 @@ each hop.
 copy needed no other change. The check for a unique constraint did: it would have accepted a value that is not unique, because the
 entity's column usually is the primary key.
 
-**Not built: declared reverse hops.** The outbox could write both directions, but existing edges need a backfill, and that is only
-complete after every entry that was validated under the earlier schema has been cut. A staged transaction can hold such entries for
-hours, and nothing tracks them. Until there is such a barrier, a producer writes the reverse edge itself, and capture maps it as a second edge.
+**Reverse hops** have [their own entry](reverse-hops.md).
 
 **Checkers.** The audit moves and deletes keys under faults, and models keys, hops and several entities. The benchmark's checker has only keys that never move.
 

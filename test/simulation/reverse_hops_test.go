@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -176,11 +177,13 @@ func TestCallerCannotFinishTheBackfillOfReverseEdges(t *testing.T) {
 		var backfill *genpinv1.BackfillState
 		e.WaitUntil(simulation.RecoveryTimeout, func(ctx context.Context) error {
 			status, err := e.Client.GetStatus(ctx)
-			if len(status.GetBackfills()) == 0 {
-				return fmt.Errorf("status has no backfill: %w", err)
+			for _, outbox := range status.GetOutboxNodes() {
+				if len(outbox.Backfills) > 0 {
+					backfill = outbox.Backfills[0]
+					return nil
+				}
 			}
-			backfill = status.Backfills[0]
-			return nil
+			return errors.Join(errors.New("status has no backfill"), err)
 		})
 		require.ErrorContains(e.T, e.endBackfill(backfill, false), "can only cancel")
 		require.ErrorContains(e.T, e.stageChunk(backfill, formatEdgeEvent("put_edge", "bob", "ann-0")), "can only cancel")
@@ -235,5 +238,32 @@ func TestEdgeTypeOfAnEmptyClusterIsReversibleAtOnce(t *testing.T) {
 		e := entityTest{c}
 		e.declareReversible()
 		require.Empty(c.T, e.listOwners("ann", ""))
+	})
+}
+
+func TestEdgeTypesBecomeReversibleUnderLoadAndFaults(t *testing.T) {
+	t.Parallel()
+	shape := simulation.DefaultShape
+	shape.PartitionCount = 2
+	simulation.Run(t, simulation.Options{Shape: shape}, func(c *simulation.Cluster) {
+		workload := simulation.DefaultWorkload
+		workload.UsesReverseHops = true
+		report := c.RecordAudit(workload, func() {
+			for _, nodes := range [][]string{{"outbox-0", "graph-0-0"}, {"outbox-1", "coordinator-0"}, {"all"}} {
+				time.Sleep(2 * time.Second)
+				c.CutPower(nodes...)
+				time.Sleep(time.Second)
+				c.Start(nodes...)
+				c.WaitUntilServing("all")
+			}
+			c.Kill("graph-0-1")
+			c.EraseDisks("graph-0-1")
+			c.Start("graph-0-1")
+			c.WaitUntilServing("all")
+			time.Sleep(4 * time.Second)
+		})
+		require.Zero(c.T, report.CountViolations(), "%v", report)
+		require.NotZero(c.T, report.Coverage["steps of reverse hops"], "%v", report)
+		require.NotZero(c.T, report.Coverage["reads of incomplete reverse edges"], "%v", report)
 	})
 }

@@ -55,6 +55,14 @@ func requireClean(t *testing.T, result *bench.Result) {
 	require.Greater(t, float64(result.CheckedReadCount), result.ReadsPerSecond*result.DurationSeconds)
 }
 
+func TestReverseWalks(t *testing.T) {
+	options := newOptions(t, "read_mix.reverse_share=0.5")
+	options.Duration = 2 * time.Second
+	results, err := runBenchmark(t, options)
+	require.NoError(t, err)
+	requireClean(t, results[0])
+}
+
 func TestSmokeProfile(t *testing.T) {
 	options := newOptions(t, "read_mix.bounded_share=0.05", "read_mix.max_staleness=1h", "read_mix.key_share=0.1")
 	options.Duration = 4 * time.Second

@@ -25,8 +25,9 @@ type Answer struct {
 // answerParser reduces an encoded GetContextResponse in place. Decoding it would allocate over 100 objects, whose
 // collection delays reads. The field numbers are those of read.proto and struct.proto.
 type answerParser struct {
-	dataset  *source.Dataset
-	customer uint32
+	dataset   *source.Dataset
+	customer  uint32
+	startNode source.Key
 	// keyEntityID is the entity of GetContextResponse.keys.
 	keyEntityID []byte
 
@@ -44,7 +45,7 @@ func observe(dataset *source.Dataset, query source.Query, encodedResponse []byte
 	p := parserPool.Get().(*answerParser)
 	defer parserPool.Put(p)
 	*p = answerParser{
-		dataset: dataset, customer: query.Customer,
+		dataset: dataset, customer: query.Customer, startNode: query.GetStartNode(),
 		features: p.features[:0], start: p.start[:0], steps: p.steps[:0], documents: p.documents[:0], scores: p.scores[:0],
 	}
 	p.parseResponse(fieldReader{rest: encodedResponse, isMalformed: &p.isMalformed})
@@ -144,11 +145,11 @@ func (p *answerParser) parseWalk(fields fieldReader) {
 		case 1<<tagShift | bytesType:
 			var start parsedNode
 			start.parse(fields.enter())
-			key := source.NewKey(source.KindCustomer, p.customer, 0, 0)
+			key := p.startNode
 			if !key.HasID(string(start.id)) {
 				p.fail("the walk starts at %q", start.id)
 			}
-			p.start = append(p.start, item{key, start.writtenGeneration, start.getDigest(source.KindCustomer)})
+			p.start = append(p.start, item{key, start.writtenGeneration, start.getDigest(key.Kind())})
 		case 2<<tagShift | bytesType:
 			p.parseStep(fields.enter())
 		case 3<<tagShift | bytesType:
@@ -177,12 +178,8 @@ func (p *answerParser) parseStep(fields fieldReader) {
 		}
 	}
 	p.answer.StepCount++
-	kind := source.KindContract
-	if hop == 2 {
-		kind = source.KindDevice
-	}
-	key, isValid := source.ParseID(kind, string(target.id))
-	if !isValid || hop < 1 || hop > 2 || !key.GetEdge().GetSource().HasID(string(sourceID)) {
+	edgeKey, key, isValid := p.findStepKeys(hop, sourceID, target.id)
+	if !isValid {
 		p.fail("the walk has a step from %q to %q at hop %d", sourceID, target.id, hop)
 		return
 	}
@@ -190,7 +187,7 @@ func (p *answerParser) parseStep(fields fieldReader) {
 	if edge.count == 1 {
 		edgeDigest = edge.revision
 	}
-	p.steps = append(p.steps, item{key.GetEdge(), edgeWrittenGeneration, edgeDigest}, item{key, target.writtenGeneration, target.getDigest(kind)})
+	p.steps = append(p.steps, item{edgeKey, edgeWrittenGeneration, edgeDigest}, item{key, target.writtenGeneration, target.getDigest(key.Kind())})
 }
 
 func (p *answerParser) parseDocument(fields fieldReader) {

@@ -192,6 +192,9 @@ func (c *comparer) appendStep(node source.Key) (target expectation, exists bool)
 // compareWalk checks one page of the walk, and sets the observation's modelMask from the whole walk.
 func (c *comparer) compareWalk() *mismatch {
 	o, dataset := c.observation, c.model.dataset
+	if o.query.StartDevice != 0 {
+		return c.compareReverseWalk()
+	}
 	customer := o.query.Customer
 	if o.query.SkippedStepCount == 0 || len(o.start) > 0 {
 		c.expectations = append(c.expectations[:0], c.resolve(source.NewKey(source.KindCustomer, customer, 0, 0)))

@@ -101,6 +101,8 @@ type ReadMix struct {
 	PredicateShare float64 `yaml:"predicate_share"`
 	// KeyShare is the share of the reads of every kind that name their customer by a unique key.
 	KeyShare float64 `yaml:"key_share"`
+	// ReverseShare is the share of the reads of every kind that walk from a device to its customer, without a search.
+	ReverseShare float64 `yaml:"reverse_share"`
 	// SessionShare is a share of the default reads.
 	SessionShare float64       `yaml:"session_share"`
 	MaxLeaseAge  time.Duration `yaml:"max_lease_age"`
@@ -284,6 +286,7 @@ func (p *Profile) validate() error {
 		checkRange("read_mix.filter_share", mix.FilterShare, 0, math.Nextafter(1-mix.LeaseShare, 2)),
 		checkRange("read_mix.bounded_share", mix.BoundedShare, 0, math.Nextafter(1-mix.LeaseShare-mix.FilterShare, 2)),
 		checkRange("read_mix.key_share", mix.KeyShare, 0, 1),
+		checkRange("read_mix.reverse_share", mix.ReverseShare, 0, 1),
 		checkRange("read_mix.predicate_share", mix.PredicateShare, 0, 1),
 		checkRange("read_mix.session_share", mix.SessionShare, 0, 1),
 		checkRange("read_mix.max_lease_age", mix.MaxLeaseAge, 0, time.Minute),

@@ -28,6 +28,7 @@ func (d *Dataset) BuildSchema() *genpinv1.Schema {
 		}
 		schema.FeatureGroups = append(schema.FeatureGroups, group)
 	}
+	schema.ReversibleEdgeTypes = d.listReversibleEdgeTypes()
 	if d.hasPhoneKeys() {
 		schema.UniqueKeys = []*genpinv1.UniqueKeySchema{{Name: phoneKeyName}}
 	}
@@ -128,7 +129,7 @@ func (d *Dataset) buildVector(id VectorID) []float32 {
 	return vector
 }
 
-// Query is what a read asks for. It always includes the walk from Customer.
+// Query is what a read asks for. It always includes the walk from Customer, or to it from StartDevice.
 type Query struct {
 	Customer     uint32
 	HasFeatures  bool
@@ -141,6 +142,8 @@ type Query struct {
 	HasKey   bool
 	OmitText bool
 	Vector   VectorID
+	// StartDevice, unless it is 0, is where a reverse walk starts. The query then has only features besides.
+	StartDevice Key
 	// SkippedStepCount is the number of steps on the earlier pages of the walk.
 	SkippedStepCount int
 }
@@ -190,6 +193,9 @@ func (d *Dataset) BuildRequest(query Query) *genpinv1.GetContextRequest {
 func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetContextRequest {
 	id := NewKey(KindCustomer, query.Customer, 0, 0).FormatID()
 	buffer.walk = genpinv1.WalkQuery{StartNodeId: id, EdgeTypes: walkEdgeTypes}
+	if query.StartDevice != 0 {
+		buffer.walk = genpinv1.WalkQuery{StartNodeId: query.StartDevice.FormatID(), EdgeTypes: reverseEdgeTypes, ReverseHops: reverseHops}
+	}
 	buffer.request = genpinv1.GetContextRequest{Walk: &buffer.walk}
 	if query.HasPredicates {
 		buffer.walk.Filters = d.getHopFilters()

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -90,6 +91,7 @@ func Check(recorded *history.History) (*Report, error) {
 	c.checkSourceBounds(applied)
 	c.checkStagedWrites()
 	c.checkBackfillRetries()
+	c.checkIncompleteErrors()
 	if recorded.IsComplete {
 		c.checkCausality(applied)
 		c.checkStreams(applied)
@@ -179,6 +181,11 @@ func (c *checker) checkError(call *history.Call) {
 		isDocumented = failure.Code == codes.FailedPrecondition && c.header.IsInitialLoad
 	case "HISTORY_MISMATCH":
 		isDocumented = failure.Code == codes.DataLoss && c.mayMeetHalt(call)
+	case reverseEdgesIncomplete:
+		isDocumented = failure.Code == codes.FailedPrecondition && call.Method == history.GetContext
+	case "BACKFILL_CONFLICT":
+		// The recorder's backfills of a store never overlap.
+		isDocumented = failure.Code == codes.AlreadyExists && strings.Contains(failure.Message, `open backfill "reverse-edges-`)
 	case "STREAM_NOT_FOUND":
 		isDocumented = failure.Code == codes.NotFound && call.Method == history.DeleteStream
 	case "INVALID_ARGUMENT":

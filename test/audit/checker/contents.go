@@ -148,6 +148,9 @@ func (c *checker) buildWalkPart(walk []visit, r *read, actual *genpinv1.Walk) pa
 		p.actual = []item{{message: actual.Start}}
 	}
 	for _, step := range actual.GetSteps() {
+		if slices.Contains(r.request.Walk.GetReverseHops(), step.Hop) {
+			c.Coverage["steps of reverse hops"]++
+		}
 		p.actual = append(p.actual, item{message: step}, item{message: step.Target})
 		step.Target = nil
 	}

@@ -32,10 +32,13 @@ const (
 	phoneStep   = `steps {hop: 1 source_id: "ann" edge_written_generation: 2
 		target {id: "phone" written_generation: 2 properties {fields {key: "model" value {number_value: 7}}}}}`
 	routerStep = `steps {hop: 1 source_id: "ann" edge_written_generation: 3 target {id: "router" written_generation: 3}}`
-	documentA  = `documents {id: "a" written_generation: 2 score: 2 labels: "model=7"}`
-	documentB  = `documents {id: "b" written_generation: 2 score: 2 labels: "model=8"}`
-	documentC  = `documents {id: "c" written_generation: 2 score: 1 labels: "model=7"}`
-	ownB       = `documents {id: "b" owner_id: "ann" written_generation: 2 score: 2 text: "summary"}`
+	// The reverse walk from the router.
+	routerStart = `start {id: "router" written_generation: 3}`
+	ownerStep   = `steps {hop: 1 source_id: "router" edge_written_generation: 3 target {id: "ann" written_generation: 2}}`
+	documentA   = `documents {id: "a" written_generation: 2 score: 2 labels: "model=7"}`
+	documentB   = `documents {id: "b" written_generation: 2 score: 2 labels: "model=8"}`
+	documentC   = `documents {id: "c" written_generation: 2 score: 1 labels: "model=7"}`
+	ownB        = `documents {id: "b" owner_id: "ann" written_generation: 2 score: 2 text: "summary"}`
 	// The results of a search of the named vector.
 	namedOwnB = `documents {id: "b" owner_id: "ann" written_generation: 2 score: 1 text: "summary"}`
 	namedA    = `documents {id: "a" written_generation: 2 labels: "model=7"}`
@@ -122,6 +125,8 @@ func buildValidSteps() []step {
 		buildRead("session read", 5, fullQuery+` session_token: "session-3"`, 3, newContents),
 		buildRead("new read", 6, featureQuery, 3, newFeatures),
 		buildRead("moved key", 6, `features {entities {key `+numberKey+`}}`, 3, newKey),
+		buildRead("reverse hop", 6, `walk {start_node_id: "router" edge_types: "owns" reverse_hops: 1}`, 3, `walk {`+routerStart+ownerStep+`}`),
+		buildRead("later reverse hop", 8, `walk {start_node_id: "ann" edge_types: "owns" reverse_hops: 1}`, 3, `walk {`+walkStart+`}`),
 		buildRead("first page", 6, `walk {start_node_id: "ann" edge_types: "owns" page_size: 1}`, 3, `walk {`+walkStart+phoneStep+` next_page_token: "page"}`),
 		buildRead("second page", 7, `walk {start_node_id: "ann" edge_types: "owns" page_size: 1 page_token: "page"}`, 3, `walk {`+walkStart+routerStep+`}`),
 		{"bounded read", 8, history.GetContext, featureQuery + ` max_staleness {seconds: 10}`, formatMetadata(2) + `staleness {seconds: 5} ` + oldFeatures, nil},

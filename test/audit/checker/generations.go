@@ -32,7 +32,7 @@ type pagePosition struct {
 }
 
 func formatPageKey(walk *genpinv1.WalkQuery, token string) string {
-	return fmt.Sprintf("%q %q %q", token, walk.StartNodeId, walk.EdgeTypes)
+	return fmt.Sprintf("%q %q %q %d", token, walk.StartNodeId, walk.EdgeTypes, walk.ReverseHops)
 }
 
 func (c *checker) indexRead(call *history.Call) error {

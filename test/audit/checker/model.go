@@ -187,7 +187,7 @@ func (m *model) readWalk(query *genpinv1.WalkQuery) []visit {
 		}
 		visits = append(visits, visit{uint32(hop), edge, node})
 		if hop < len(query.EdgeTypes) {
-			edges := m.tables[table{"edge", id, query.EdgeTypes[hop]}]
+			edges := m.listHopEdges(query, hop+1, id)
 			for _, targetID := range slices.Sorted(maps.Keys(edges)) {
 				visitNode(targetID, hop+1, edges[targetID])
 			}
@@ -202,6 +202,10 @@ func convertVisits(visits []visit) []item {
 	for _, v := range visits {
 		if edge := v.edge.event.GetPutEdge(); edge != nil {
 			step := &genpinv1.WalkStep{Hop: v.hop, SourceId: edge.SourceId, EdgeProperties: edge.Properties, EdgeWrittenGeneration: v.edge.writer.generation}
+			// Only a reverse hop arrives at the source of an edge that is no loop.
+			if v.node.event.GetPutNode().Id == edge.SourceId {
+				step.SourceId = edge.TargetId
+			}
 			items = append(items, item{step, v.edge.writer})
 		}
 		node := v.node.event.GetPutNode()

@@ -49,14 +49,13 @@ func (c *client) runReader(load context.Context, mode int) {
 		if c.drawChance(0.25) {
 			r.readStream(1+r.random.Uint64N(8), 0)
 		} else {
-			r.readPages(load)
+			r.readPages(load, r.drawRequest())
 		}
 	}
 }
 
 // readPages follows a walk's pages, each on a random gateway.
-func (r *reader) readPages(load context.Context) {
-	request := r.drawRequest()
+func (r *reader) readPages(load context.Context, request *genpinv1.GetContextRequest) {
 	for range maxPageCount {
 		response := &genpinv1.GetContextResponse{}
 		if r.callOnce(history.GetContext, request, response, callTimeout) != nil {

@@ -50,6 +50,8 @@ type Options struct {
 	Python string
 	// Upgraded, unless it is nil, is closed once the cluster supports staged transactions and sources.
 	Upgraded <-chan struct{}
+	// UsesReverseHops adds a client that declares reversible edge types during the load, and reads their reverse edges.
+	UsesReverseHops bool
 	// SpanInterval is the mean time between staged transactions that are too large for one generation.
 	SpanInterval time.Duration
 	// BurstInterval is the mean pause between two bursts of reads. A short one overloads the gateways continuously.
@@ -202,6 +204,9 @@ func (r *Recorder) Run(ctx, load context.Context) error {
 		startClient(&others, func(c *client) error { return c.runPythonProducer(ctx, load) })
 	}
 	startClient(&others, func(c *client) error { return c.runStagingProducer(ctx, load, resumedStagingStream, 20*c.Interval, 0) })
+	if r.UsesReverseHops {
+		startClient(&others, func(c *client) error { return c.runReverseHops(ctx, load) })
+	}
 	err := others.Wait()
 	stopProducers()
 	return errors.Join(err, producers.Wait())

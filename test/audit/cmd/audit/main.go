@@ -58,6 +58,7 @@ func newRecordingCommand(use, summary string, record func(context.Context, audit
 	flags.IntVar(&options.Workload.ReaderCount, "reader-count", 4, "readers for each of the four read modes")
 	flags.DurationVar(&options.Workload.Interval, "interval", 10*time.Millisecond, "mean pause of a client between operations")
 	flags.StringVar(&options.Workload.Python, "python", "", "an interpreter that can import genpin, for reads and appends through the Python client")
+	flags.BoolVar(&options.Workload.UsesReverseHops, "reverse-hops", false, "declare reversible edge types during the load, and read their reverse edges")
 	flags.DurationVar(&options.Workload.SpanInterval, "span-interval", 12*time.Second, "mean time between transactions that are too large for one generation")
 	flags.DurationVar(&options.Workload.BurstInterval, "burst-interval", 4*time.Second, "mean pause between bursts of 4,000 reads; 0 overloads the gateways continuously")
 	flags.IntVar(&options.Workload.Dimension, "dimension", recorder.MinDimension, "dimension of the vectors")
