@@ -1,5 +1,5 @@
 // Package workloads times what the profiles of genpin-bench leave out, on a cluster of real processes and through
-// the public interfaces. It has benchmarks only; docs/performance-workloads.md has the commands and the results.
+// the public interfaces. It has benchmarks only; journal/results-workloads.md has the commands and the results.
 package workloads
 
 import (

@@ -35,7 +35,7 @@ type AdminServiceClient interface {
 	// ExtendSchema adds what the schema lacks, and returns the result.
 	// Repeating a call changes nothing; changing a type, dimension or metric is refused.
 	ExtendSchema(ctx context.Context, in *Schema, opts ...grpc.CallOption) (*Schema, error)
-	// DropFromSchema hides groups and columns from the reads of all later generations, and returns the result.
+	// DropFromSchema hides groups, columns and vectors from the reads of all later generations, and returns the result.
 	// Repeating a call changes nothing.
 	DropFromSchema(ctx context.Context, in *DropFromSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
 	// OpenCluster ends an initial load. Its generation is the first that is published.
@@ -113,7 +113,7 @@ type AdminServiceServer interface {
 	// ExtendSchema adds what the schema lacks, and returns the result.
 	// Repeating a call changes nothing; changing a type, dimension or metric is refused.
 	ExtendSchema(context.Context, *Schema) (*Schema, error)
-	// DropFromSchema hides groups and columns from the reads of all later generations, and returns the result.
+	// DropFromSchema hides groups, columns and vectors from the reads of all later generations, and returns the result.
 	// Repeating a call changes nothing.
 	DropFromSchema(context.Context, *DropFromSchemaRequest) (*Schema, error)
 	// OpenCluster ends an initial load. Its generation is the first that is published.

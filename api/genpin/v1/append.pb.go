@@ -1929,7 +1929,7 @@ type CreateSourceMarkerResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A new generation, which holds every append that was acknowledged before the call.
 	Marker uint64 `protobuf:"varint,1,opt,name=marker,proto3" json:"marker,omitempty"`
-	// Identifies the cluster's history, which is new after a restore. It is 0 from an outbox of an earlier release.
+	// Identifies the cluster's history, which is new after a restore. It is 0 from an outbox of release 1f8b8a7.
 	HistoryId     uint64 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2112,7 +2112,7 @@ func (x *ListItemsResponse) GetMarks() []*MarkInvalid {
 	return nil
 }
 
-// Item identifies a feature row, node, edge, document or named vector.
+// Item identifies a feature row, node, edge, unique key, document or named vector.
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// For an edge, the id of its source.
@@ -2444,7 +2444,7 @@ type BeginBackfillRequest struct {
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	// Identifies the backfill when it is resumed. The name of an ended backfill of the store gets BACKFILL_ENDED.
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	// Refuses to resume an open backfill that the first release began with the name of an ended one.
+	// Refuses to resume an open backfill that release a358601 began with the name of an ended one.
 	RequireUniqueName bool `protobuf:"varint,3,opt,name=require_unique_name,json=requireUniqueName,proto3" json:"require_unique_name,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

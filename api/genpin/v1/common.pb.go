@@ -191,7 +191,8 @@ type Error struct {
 	// A stable identifier, such as STORE_UNAVAILABLE.
 	Reason  string `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	// Keys: store, shard, requested_generation, available_generation, field, value, leader, stream, source_status.
+	// Keys: store, shard, requested_generation, available_generation, field, value, leader, stream, source_status, row,
+	// column.
 	Metadata      map[string]string `protobuf:"bytes,4,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -255,8 +256,8 @@ func (x *Error) GetMetadata() map[string]string {
 	return nil
 }
 
-// Schema describes the feature groups, the document vectors, and optionally the edge types and labels. It belongs to a
-// generation: a read is checked against, and returns the columns of, the schema of its generation.
+// Schema describes the feature groups, the document vectors, the unique keys, and optionally the edge types and labels.
+// It belongs to a generation: a read is checked against, and returns the columns of, the schema of its generation.
 //
 // The outbox assigns version, change_generations and every first_generation and end_generation of a group or column.
 // A request cannot set them.

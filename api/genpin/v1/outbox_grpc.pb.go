@@ -31,7 +31,7 @@ type SubscriptionServiceClient interface {
 	// Subscribe streams the mutations of some shards of one store from the partitions of this node's set,
 	// in generation order.
 	// It fails with HISTORY_TRIMMED if after_generation is no longer retained, and with
-	// HISTORY_MISMATCH if the subscriber has seen a history that the outbox does not have.
+	// HISTORY_MISMATCH if the subscriber has another history, or a generation that a rollback has discarded.
 	Subscribe(ctx context.Context, in *SubscribeRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SubscribeResponse], error)
 }
 
@@ -71,7 +71,7 @@ type SubscriptionServiceServer interface {
 	// Subscribe streams the mutations of some shards of one store from the partitions of this node's set,
 	// in generation order.
 	// It fails with HISTORY_TRIMMED if after_generation is no longer retained, and with
-	// HISTORY_MISMATCH if the subscriber has seen a history that the outbox does not have.
+	// HISTORY_MISMATCH if the subscriber has another history, or a generation that a rollback has discarded.
 	Subscribe(*SubscribeRequest, grpc.ServerStreamingServer[SubscribeResponse]) error
 	mustEmbedUnimplementedSubscriptionServiceServer()
 }

@@ -147,11 +147,12 @@ type GetContextRequest struct {
 	Features  *FeatureQuery          `protobuf:"bytes,1,opt,name=features,proto3" json:"features,omitempty"`
 	Walk      *WalkQuery             `protobuf:"bytes,2,opt,name=walk,proto3" json:"walk,omitempty"`
 	Documents *DocumentQuery         `protobuf:"bytes,3,opt,name=documents,proto3" json:"documents,omitempty"`
-	// From an earlier response or an append receipt: the generation is at least the token's.
+	// From an earlier response or an append receipt: the generation is at least the token's. Tokens that are joined
+	// with "." all apply.
 	SessionToken string `protobuf:"bytes,4,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// From an earlier response: the generation is exactly the token's.
 	LeaseToken string `protobuf:"bytes,5,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
-	// Permits a generation older than the newest, and fails if none is this fresh.
+	// Permits a generation older than the newest, and a source beyond its max_source_lag. It fails if none is this fresh.
 	// Not allowed with lease_token or walk.page_token.
 	MaxStaleness  *durationpb.Duration `protobuf:"bytes,6,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -890,9 +891,9 @@ func (x *DocumentQuery) GetOwner() *EntityReference {
 type LabelFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// Exactly one of values and from_walk is set.
+	// At most one of values and from_walk is set. A filter with neither matches no document.
 	Values []string `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
-	// Takes the values from the whole walk, whatever the page. No value matches no document.
+	// Takes the values from the whole walk, whatever the page. If that has none, no document matches.
 	FromWalk      *WalkProperty `protobuf:"bytes,3,opt,name=from_walk,json=fromWalk,proto3" json:"from_walk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1005,8 +1006,9 @@ func (x *WalkProperty) GetProperty() string {
 }
 
 type GetContextResponse struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Generation numbers ascend, but can jump above 2^40. Compare them, and do not subtract them.
+	Generation uint64 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// An upper bound on the time since the generation held every acknowledged event, and everything that the source
 	// of each followed stream had committed whose data the read uses. Absent if unknown.
 	Staleness    *durationpb.Duration `protobuf:"bytes,2,opt,name=staleness,proto3" json:"staleness,omitempty"`
