@@ -81,6 +81,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Gateway: paginating a walk](gateway-walk.md)
 - [Direct streams beside gRPC](direct-streams.md)
 - [How the Go client chooses a gateway](client-hedging.md)
+- [The clients' rules for failing gateways](client-failover.md)
 - [One client's effect on the others](client-isolation.md)
 - [The Python client on direct streams](python-client.md)
 - [Named features, JSON and Python](public-interfaces.md)
