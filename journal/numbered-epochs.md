@@ -84,5 +84,14 @@ comparison in the inbox, and no check of a backup.
 ## Limits
 
 Rolling every disk back to a state that has everything archived is indistinguishable from a power loss. The unarchived
-tail is lost, and its tokens are refused. A rollback during the upgrade from `1f8b8a7`, before the format version is
-raised, can use numbers again.
+tail is lost, and its tokens are refused.
+
+**Disks of format version 3** continue without an epoch, because `1f8b8a7` needs consecutive numbers. At first the raise
+did not jump either. A rollback to disks from before the upgrade then reused every number up to the first cold start of
+the upgraded cluster, however much later it happened. Now the raise begins epoch 1, at a random offset, and stamps the
+schema. It needs no claim and so no backup location, since such a cluster has no other epoch. Only the generations between
+a cold start at version 3 and the next raise can repeat numbers. That needs a rollback which the archive, the coordinators
+and the reporting replicas do not show, and it misleads only what saw those numbers on the discarded branch.
+
+To close this too, a cold start at version 3 would have to wait until every node is upgraded and running. A power loss
+during an upgrade, or the restart of an outbox of one node, would then stop all appends. That was not built.

@@ -32,7 +32,8 @@ It costs one short list in each store response, usually with one element, and on
 - Clients of `1f8b8a7` key their schemas by `FeatureGroup.term`. It now carries the same number, which makes them right too.
 
 **Before format version 4,** changes have no stamp, and share the key 0. That entry is fetched again when a request or a row does
-not fit, as before. So a rollback of disks during an upgrade still needs a restart of the gateways and clients.
+not fit, as before. So a rollback of disks during an upgrade can misname columns until the version is raised. The raise stamps the schema,
+which ends the use of that key.
 
 **What failed.** The audit's checker compares whole feature groups, and failed on the new field. The audit had not been run before
 the change landed.

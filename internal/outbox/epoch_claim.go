@@ -67,7 +67,6 @@ func (c *epochClaimer) claimForLeader(ctx context.Context, term uint64) {
 	request := &outboxpb.ClaimEpochRequest{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, FormatVersion: head.FormatVersion,
 	}
-	c.failures = map[string]error{}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	recordAnswer := func(member string, claim *outboxpb.ClaimEpochResponse, err error) {

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"math/rand/v2"
 
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outbox/upgrade"
@@ -15,7 +16,7 @@ func newFormatRaiser(m *sequencerMember) *upgrade.Raiser {
 		IsLeader: func() bool { return m.group.GetTermState().IsLeader },
 		CommitVersion: func(ctx context.Context, version uint32) error {
 			_, err := m.CommitCommand(ctx, func(draft *sequencer.Draft) error {
-				draft.RaiseFormat(version)
+				draft.UpgradeFormat(version, rand.Uint64())
 				return nil
 			})
 			return err

@@ -91,7 +91,7 @@ func newGroups(env *environment) (*groups, error) {
 		reportSignal: make(chan struct{}, 1),
 	}
 	g.flusher = &flusher{cutInterval: outbox.CutInterval, link: g.link, signal: make(chan struct{}, 1)}
-	g.epochClaimer = &epochClaimer{groups: g}
+	g.epochClaimer = &epochClaimer{groups: g, failures: map[string]error{}}
 	for index := range outbox.PartitionCount + 1 {
 		if err := g.addPartition(env, index); err != nil {
 			return nil, err

@@ -24,6 +24,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/testlog"
 )
 
@@ -179,6 +180,9 @@ func (u *upgrade) declareEdgeTypes() error {
 // checkNewFeatures checks a declaration, which does not affect the lease that the release has issued.
 func (u *upgrade) checkNewFeatures() {
 	require.NoError(u.t, u.declareEdgeTypes())
+	u.waitForLeader("the epoch of the raise is published", func(leader *genpinv1.CoordinatorStatus) bool {
+		return lineage.GetEpoch(leader.GetPublication().GetPublishedGeneration()) == 1
+	})
 	request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "probe", EdgeTypes: []string{"undeclared"}}}
 	waitUntil(u.t, "an undeclared edge type is refused", func() bool {
 		_, err := u.step.Client.GetContext(u.ctx, request)

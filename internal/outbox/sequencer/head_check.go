@@ -99,8 +99,8 @@ func (c *HeadCheck) GetClaimedEpoch() (epoch uint64, hasPassed bool) {
 	return c.claim.GetEpoch(), c.hasStoreReport && c.claim != nil && c.GetBlocker() == nil
 }
 
-// BeginEpoch makes the draft the first cut after a cold start. It must take nothing else, so that it has its parent's
-// contents. It requires GetClaimedEpoch's result, and a random number.
+// BeginEpoch makes the draft the first cut of epoch. It must take no entry, so that it has its parent's data.
+// After a cold start it requires GetClaimedEpoch's result. random selects the epoch's first generation.
 func (d *Draft) BeginEpoch(epoch, random uint64) {
 	d.IsChanged = true
 	if epoch != 0 {
