@@ -107,13 +107,17 @@ func TestTokensOfAnotherHistoryAreRefused(t *testing.T) {
 	f := newFixture(t)
 	f.publish(newRoundEvents(1)...)
 	const walk = `"start_node_id": "ann", "edge_types": ["has"], "page_size": 1`
-	// The first history is one of the first release, whose page tokens name no history.
 	for _, nextHistoryID := range []uint64{8, 10} {
 		first := f.requireRead(parseRequest(`{"walk": {%s}}`, walk))
 		requests := []*genpinv1.GetContextRequest{
 			parseRequest(`{"walk": {%s}, "session_token": %q}`, walk, first.SessionToken),
 			parseRequest(`{"walk": {%s}, "lease_token": %q}`, walk, first.LeaseToken),
 			parseRequest(`{"walk": {%s, "page_token": %q}}`, walk, first.Walk.NextPageToken),
+		}
+		// The first history is one of the first release, whose tokens name no history.
+		if nextHistoryID == 8 {
+			sessionToken := f.tokens.Encode(token.Session, token.Content{Generation: first.Generation})
+			requests = append(requests, parseRequest(`{"walk": {%s}, "session_token": %q}`, walk, sessionToken))
 		}
 		for _, request := range requests {
 			f.requireRead(request)

@@ -3,9 +3,8 @@
 // A token is base64url of: kind (1 byte), cluster hash (8), generation (8), history id (8), lagging sources (if any), payload, CRC-32C (4).
 // It is no credential. The checksum detects damage; servers check the generation and the history themselves.
 //
-// The first release wrote no history id, and its gateways serve beside newer ones during an upgrade. They ignore the
-// history id of a session or lease token, but would take that of a page token for its payload. So in a history that the first
-// release has begun, page tokens have none. The ids of those histories are odd, and NewHistoryID returns even ones.
+// The first release wrote no history id, and in its histories neither did 1f8b8a7 for a page token. The ids of those
+// histories are odd, and NewHistoryID returns even ones.
 package token
 
 import (
@@ -94,7 +93,7 @@ func (c Codec) Encode(kind Kind, content Content) string {
 // Append appends the token that Encode returns. It uses the spare capacity of destination as scratch memory.
 func (c Codec) Append(destination []byte, kind Kind, content Content) []byte {
 	dataBytes := headerBytes + len(content.Payload) + checksumBytes
-	hasHistory := content.HistoryID != 0 && (kind != Page || !IsFirstReleaseHistory(content.HistoryID))
+	hasHistory := content.HistoryID != 0
 	if hasHistory {
 		dataBytes += historyBytes
 		if kind == Page {

@@ -20,10 +20,12 @@ func TestDecodeReturnsEncodedContent(t *testing.T) {
 	}
 }
 
-func TestPageTokenOfFirstReleaseHistoryKeepsItsFormat(t *testing.T) {
+func TestPageTokenOfFirstReleaseHistoryNamesIt(t *testing.T) {
 	codec := NewCodec("a")
-	require.Equal(t, codec.Encode(Page, Content{Generation: 42, Payload: []byte("the cursor")}),
-		codec.Encode(Page, Content{HistoryID: 7, Generation: 42, Payload: []byte("the cursor")}))
+	expected := Content{HistoryID: 7, Generation: 42, Payload: []byte("the cursor")}
+	content, err := codec.Decode(Page, "page_token", codec.Encode(Page, expected))
+	require.NoError(t, err)
+	require.Equal(t, expected, content)
 	for range 100 {
 		require.False(t, IsFirstReleaseHistory(NewHistoryID()))
 	}

@@ -182,16 +182,6 @@ func (r *Router[T]) CheckHosts(previousAt time.Duration) {
 	}
 }
 
-// GetFastestRoundTrip returns the lowest mean round trip of any host that works, or 0.
-func (r *Router[T]) GetFastestRoundTrip() (fastest time.Duration) {
-	for _, h := range r.hosts {
-		if h.isFasterThan(fastest) {
-			fastest = h.latency.Mean
-		}
-	}
-	return fastest
-}
-
 func (g *group[T]) getFastestRoundTrip() (fastest time.Duration) {
 	for _, p := range g.replicas {
 		if p.host.isFasterThan(fastest) {

@@ -175,8 +175,7 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 			return false
 		}
 		defer repository.Close()
-		directive := s.GetDirective(request.HistoryId)
-		head := cmp.Or(directive.GetVerifiedHeadGeneration(), max(directive.GetHeadGeneration(), directive.GetPublishedGeneration()))
+		head := s.GetDirective(request.HistoryId).GetVerifiedHeadGeneration()
 		return slices.ContainsFunc(orderBackups(backups, state.Generation, head), func(candidate backup.Backup) bool {
 			return trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
 				return repository.OpenBackup(ctx, candidate)

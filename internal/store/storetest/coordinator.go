@@ -276,7 +276,8 @@ func (f *fakeCoordinator) buildDirective(spec *cluster.Node) (*genpinv1.HostDire
 	for shard, isHeld := range placement {
 		directive := &genpinv1.ReplicaDirective{
 			HistoryId: c.historyID, PublishedGeneration: c.leader.published, Floor: c.leader.floor,
-			HeadGeneration: uint64(len(c.log)), IsBackupWriter: c.leader.backupWriter == spec.Name,
+			HeadGeneration: uint64(len(c.log)), VerifiedHeadGeneration: uint64(len(c.log)),
+			IsBackupWriter: c.leader.backupWriter == spec.Name,
 		}
 		for name, report := range c.leader.reports {
 			if name != spec.Name {
