@@ -69,6 +69,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Reverse hops](reverse-hops.md)
 - [Named vectors and own documents](named-vectors-and-own-documents.md)
 - [One generation through an agent's turn](mcp-turns.md)
+- [An independent test of the query features (K690 to K695)](queries-test.md)
 
 ## Gateway and clients
 
