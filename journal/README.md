@@ -100,7 +100,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 ## Measurements
 
 - Results of `8aafbad`, run by run: [one machine](results-one-machine.md), [many machines](results-many-machines.md), [search](results-search.md),
-  [other workloads](results-workloads.md), [capture](results-capture.md), [faults](results-faults.md)
+  [other workloads](results-workloads.md), [capture](results-capture.md), [faults](results-faults.md), [sizing](results-sizing.md)
 - [Baseline](baseline.md)
 - [Read latency at the peak](peak-latency.md)
 - [The comparison with PostgreSQL](peer-comparison.md)
