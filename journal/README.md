@@ -22,6 +22,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 ## Recovery and backups
 
 - [Numbered epochs](numbered-epochs.md)
+- [The size of recovery, schema caching and server selection](recovery-size.md)
 - [The marked backup location](marked-backup-location.md)
 - [The archive, and restoring a lost cluster](archive-and-restore.md)
 - [What a restore discards, and how it treats failures](restore-discards-and-retries.md)
@@ -110,6 +111,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [CPU of an idle cluster](idle-cpu.md)
 - [Pinning processes to CPUs](cpu-pinning.md)
 - [Process runtime: GOMAXPROCS, minimum heap and gRPC buffers](process-runtime.md)
+- [The assistant profile, and the tutorial's model](assistant-profile.md)
 - [The generator's own cost](benchmark-generator.md)
 
 ## Testing
