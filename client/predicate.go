@@ -8,6 +8,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/values"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
@@ -103,7 +104,7 @@ func formatOperand(value reflect.Value) (string, genpinv1.ValueType) {
 	case value.Kind() == reflect.String:
 		return value.String(), genpinv1.ValueType_VALUE_TYPE_TEXT
 	}
-	return value.Interface().(time.Time).UTC().Format(time.RFC3339Nano), genpinv1.ValueType_VALUE_TYPE_TIME
+	return values.FormatTime(value.Interface().(time.Time)), genpinv1.ValueType_VALUE_TYPE_TIME
 }
 
 // requireAppliedPredicates returns callback or, if request has a predicate or a reverse hop, one that refuses the
