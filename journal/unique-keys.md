@@ -22,6 +22,7 @@ entity's column usually is the primary key.
 
 **Reverse hops** have [their own entry](reverse-hops.md).
 
-**Checkers.** The audit moves and deletes keys under faults, and models keys, hops and several entities. The benchmark's checker has only keys that never move.
+**Checkers.** The audit moves and deletes keys under faults, and models keys, hops and several entities. With `moving_key_share`, the benchmark moves keys too. Its checker compares the key with the model, and the rest of the answer
+with the customer that the key has named and a second one.
 
 **Found on the way.** The Go client's `Snapshot.Walk` copied the query field by field, and so dropped the filters of its hops without an error.

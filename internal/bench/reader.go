@@ -227,6 +227,9 @@ func (r *reader) drawRead(random *source.Random, now time.Duration) (Read, *sess
 	read.Query.OmitText = mix.OmitText
 	read.Query.HasKey = mix.KeyShare > 0 && random.Float64() < mix.KeyShare
 	read.Query.HasPredicates = mix.PredicateShare > 0 && random.Float64() < mix.PredicateShare
+	if mix.MovingKeyShare > 0 && random.Float64() < mix.MovingKeyShare {
+		read.Query = source.NewLineQuery(read.Query.Customer)
+	}
 	if mix.ReverseShare > 0 && random.Float64() < mix.ReverseShare {
 		read.Query = r.run.dataset.DrawReverseQuery(read.Query.Customer, random)
 	}

@@ -55,9 +55,8 @@ func requireClean(t *testing.T, result *bench.Result) {
 	require.Greater(t, float64(result.CheckedReadCount), result.ReadsPerSecond*result.DurationSeconds)
 }
 
-func TestReverseWalks(t *testing.T) {
-	options := newOptions(t, "read_mix.reverse_share=0.5")
-	options.Duration = 2 * time.Second
+func TestReverseWalksAndMovingKeys(t *testing.T) {
+	options := newOptions(t, "read_mix.reverse_share=0.5", "read_mix.moving_key_share=0.8")
 	results, err := runBenchmark(t, options)
 	require.NoError(t, err)
 	requireClean(t, results[0])

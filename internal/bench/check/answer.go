@@ -28,14 +28,14 @@ type answerParser struct {
 	dataset   *source.Dataset
 	customer  uint32
 	startNode source.Key
-	// keyEntityID is the entity of GetContextResponse.keys.
-	keyEntityID []byte
+	// key is the element of GetContextResponse.keys.
+	key resolvedKey
 
-	answer                            Answer
-	features, start, steps, documents []item
-	scores                            []float32
-	isMalformed                       bool
-	err                               error
+	answer                                   Answer
+	lines, features, start, steps, documents []item
+	scores                                   []float32
+	isMalformed                              bool
+	err                                      error
 }
 
 var parserPool = sync.Pool{New: func() any { return &answerParser{} }}
@@ -45,22 +45,29 @@ func observe(dataset *source.Dataset, query source.Query, encodedResponse []byte
 	p := parserPool.Get().(*answerParser)
 	defer parserPool.Put(p)
 	*p = answerParser{
-		dataset: dataset, customer: query.Customer, startNode: query.GetStartNode(),
+		dataset: dataset, lines: p.lines[:0],
 		features: p.features[:0], start: p.start[:0], steps: p.steps[:0], documents: p.documents[:0], scores: p.scores[:0],
 	}
-	p.parseResponse(fieldReader{rest: encodedResponse, isMalformed: &p.isMalformed})
+	fields := fieldReader{rest: encodedResponse, isMalformed: &p.isMalformed}
+	if query.Line != 0 {
+		p.lines = append(p.lines, p.parseLine(fields, query.Line))
+		query.Customer = uint32(p.lines[0].digest)
+	}
+	p.customer = query.Customer
+	p.startNode = query.GetStartNode()
+	p.parseResponse(fields)
 	if p.isMalformed {
 		return p.answer, nil, errors.New("the response is not valid protobuf")
 	}
-	if query.HasKey && string(p.keyEntityID) != source.NewKey(source.KindCustomer, query.Customer, 0, 0).FormatID() {
-		p.fail("the unique key of customer %d names %q", query.Customer, p.keyEntityID)
+	if query.HasKey && string(p.key.entityID) != source.NewKey(source.KindCustomer, query.Customer, 0, 0).FormatID() {
+		p.fail("the unique key of customer %d names %q", query.Customer, p.key.entityID)
 	}
 	o := observationPool.Get().(*observation)
 	*o = observation{
 		query: query, generation: p.answer.Generation, hasNextPage: len(p.answer.NextPageToken) > 0,
 		items: o.items[:0], scores: append(o.scores[:0], p.scores...),
 	}
-	for _, section := range [...][]item{p.features, p.start, p.steps, p.documents} {
+	for _, section := range [...][]item{p.lines, p.features, p.start, p.steps, p.documents} {
 		o.items = append(o.items, section...)
 	}
 	rest := o.items
@@ -69,6 +76,7 @@ func observe(dataset *source.Dataset, query source.Query, encodedResponse []byte
 		rest = rest[len(parsed):]
 		return section
 	}
+	o.lines = takeSection(p.lines)
 	o.features = takeSection(p.features)
 	o.start = takeSection(p.start)
 	o.steps = takeSection(p.steps)
@@ -103,15 +111,7 @@ func (p *answerParser) parseResponse(fields fieldReader) {
 		case 15<<tagShift | varintType:
 			p.fail("missing_vector_count is %d, but every document is written with its vector", fields.integer)
 		case 12<<tagShift | bytesType:
-			p.parseKey(fields.enter())
-		}
-	}
-}
-
-func (p *answerParser) parseKey(fields fieldReader) {
-	for fields.next() {
-		if fields.tag == 3<<tagShift|bytesType {
-			p.keyEntityID = fields.bytes
+			p.key.parse(fields.enter())
 		}
 	}
 }
@@ -119,6 +119,7 @@ func (p *answerParser) parseKey(fields fieldReader) {
 func (p *answerParser) parseFeatureGroup(fields fieldReader) {
 	var name, packedRow []byte
 	var writtenGeneration uint64
+	customer := p.customer
 	for fields.next() {
 		switch fields.tag {
 		case 1<<tagShift | bytesType:
@@ -127,11 +128,17 @@ func (p *answerParser) parseFeatureGroup(fields fieldReader) {
 			writtenGeneration = fields.integer
 		case 4<<tagShift | bytesType:
 			packedRow = fields.bytes
+		case 8<<tagShift | bytesType:
+			entity, isValid := source.ParseID(source.KindCustomer, string(fields.bytes))
+			if !isValid {
+				p.fail("features of the unknown entity %q", fields.bytes)
+			}
+			customer = entity.Index()
 		}
 	}
 	for group := range p.dataset.Profile.FeatureGroupCount {
 		if source.GetGroupName(group) == string(name) {
-			key := source.NewKey(source.KindFeatures, p.customer, group, 0)
+			key := source.NewKey(source.KindFeatures, customer, group, 0)
 			p.features = append(p.features, item{key, writtenGeneration, hashBytes(packedRow)})
 			return
 		}

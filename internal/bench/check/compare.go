@@ -94,6 +94,9 @@ func (c *comparer) compare(o *observation, generation uint64) *mismatch {
 		c.documents = make([]documentSummary, c.model.dataset.GetDocumentIDCount())
 	}
 	c.prefetchDocuments()
+	if found := c.compareLine(); found != nil {
+		return found
+	}
 	if found := c.compareFeatures(); found != nil {
 		return found
 	}
@@ -124,6 +127,8 @@ func (c *comparer) computeDigest(key source.Key, stamp source.Stamp) uint64 {
 	case source.KindFeatures:
 		c.row = dataset.AppendFeatureRow(c.row[:0], key, stamp)
 		return hashBytes(c.row)
+	case source.KindLine:
+		return uint64(dataset.GetLineOwner(key, stamp))
 	case source.KindDocument, source.KindOwnDocument:
 		if c.observation.query.OmitText {
 			return c.summarizeDocument(key, stamp).digestWithoutText
@@ -161,14 +166,23 @@ func (c *comparer) compareRows(expected []expectation, observed []item) *mismatc
 
 func (c *comparer) compareFeatures() *mismatch {
 	c.expectations = c.expectations[:0]
-	if query := c.observation.query; query.HasFeatures {
-		for group := range c.model.dataset.Profile.FeatureGroupCount {
-			if expected := c.resolve(source.NewKey(source.KindFeatures, query.Customer, group, 0)); !expected.stamp.IsDelete() {
-				c.expectations = append(c.expectations, expected)
-			}
-		}
+	switch query := &c.observation.query; {
+	case query.HasFeatures && query.Line != 0 && query.Line.Index() != query.Customer:
+		c.appendFeatures(min(query.Customer, query.Line.Index()))
+		c.appendFeatures(max(query.Customer, query.Line.Index()))
+	case query.HasFeatures:
+		c.appendFeatures(query.Customer)
 	}
 	return c.compareRows(c.expectations, c.observation.features)
+}
+
+// appendFeatures appends the groups that customer has.
+func (c *comparer) appendFeatures(customer uint32) {
+	for group := range c.model.dataset.Profile.FeatureGroupCount {
+		if expected := c.resolve(source.NewKey(source.KindFeatures, customer, group, 0)); !expected.stamp.IsDelete() {
+			c.expectations = append(c.expectations, expected)
+		}
+	}
 }
 
 // isHidden reports whether the answer must lack a version, because it is a delete or a hop filter rejects it.

@@ -29,7 +29,8 @@ type storedEvent struct {
 }
 
 // snapshot is a naive server's state at one generation. It knows only the events, not keys or stamps.
-// Its keys are "features id group", "node id", "edge source target", "document id", "own owner id" and "vector id".
+// Its keys are "features id group", "node id", "edge source target", "document id", "own owner id",
+// "key value" and "vector id".
 type snapshot map[string]storedEvent
 
 func (s snapshot) apply(events []*genpinv1.Event, generation uint64) {
@@ -56,6 +57,8 @@ func (s snapshot) apply(events []*genpinv1.Event, generation uint64) {
 			s["own "+change.PutOwnDocument.OwnerId+" "+change.PutOwnDocument.Document.Id] = stored
 		case *genpinv1.Event_RetractOwnDocument:
 			delete(s, "own "+change.RetractOwnDocument.OwnerId+" "+change.RetractOwnDocument.Id)
+		case *genpinv1.Event_PutKey:
+			s["key "+change.PutKey.Value] = stored
 		case *genpinv1.Event_PutVector:
 			s["vector "+change.PutVector.Id] = stored
 		}

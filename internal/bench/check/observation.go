@@ -24,10 +24,10 @@ type observation struct {
 	oldestGeneration uint64
 	isReadBack       bool
 	hasNextPage      bool
-	// items is features, start, steps and documents, in that order. A step is an edge and its target.
-	items                             []item
-	features, start, steps, documents []item
-	scores                            []float32
+	// items is lines, features, start, steps and documents, in that order. A step is an edge and its target.
+	items                                    []item
+	lines, features, start, steps, documents []item
+	scores                                   []float32
 	// modelMask is the set of the device models of the walk. It is 0 if uncertain writes leave it open, and
 	// isModelMaskUnknown is then set. The comparison sets both.
 	modelMask          uint64

@@ -101,6 +101,9 @@ type ReadMix struct {
 	PredicateShare float64 `yaml:"predicate_share"`
 	// KeyShare is the share of the reads of every kind that name their customer by a unique key.
 	KeyShare float64 `yaml:"key_share"`
+	// MovingKeyShare is the share of the reads of every kind that find a customer by a key that writes move, and
+	// read the features of a second customer too, without a search.
+	MovingKeyShare float64 `yaml:"moving_key_share"`
 	// ReverseShare is the share of the reads of every kind that walk from a device to its customer, without a search.
 	ReverseShare float64 `yaml:"reverse_share"`
 	// SessionShare is a share of the default reads.
@@ -286,6 +289,7 @@ func (p *Profile) validate() error {
 		checkRange("read_mix.filter_share", mix.FilterShare, 0, math.Nextafter(1-mix.LeaseShare, 2)),
 		checkRange("read_mix.bounded_share", mix.BoundedShare, 0, math.Nextafter(1-mix.LeaseShare-mix.FilterShare, 2)),
 		checkRange("read_mix.key_share", mix.KeyShare, 0, 1),
+		checkRange("read_mix.moving_key_share", mix.MovingKeyShare, 0, 1),
 		checkRange("read_mix.reverse_share", mix.ReverseShare, 0, 1),
 		checkRange("read_mix.predicate_share", mix.PredicateShare, 0, 1),
 		checkRange("read_mix.session_share", mix.SessionShare, 0, 1),

@@ -24,6 +24,8 @@ const (
 	KindDocument
 	// KindOwnDocument has the index of its owner, and an ordinal.
 	KindOwnDocument
+	// KindLine is a value of the unique key that moves between customers.
+	KindLine
 )
 
 // Edge types of the walk, and the label and node property that filters use.
@@ -152,6 +154,8 @@ func (k Key) String() string {
 	switch {
 	case k.Kind() == KindFeatures:
 		return "features " + k.FormatID() + "/" + GetGroupName(k.Ordinal())
+	case k.Kind() == KindLine:
+		return "line " + FormatLineValue(k)
 	case k.IsDocument():
 		return "document " + k.FormatID()
 	case k.IsEdge():

@@ -32,6 +32,9 @@ func (d *Dataset) BuildSchema() *genpinv1.Schema {
 	if d.hasPhoneKeys() {
 		schema.UniqueKeys = []*genpinv1.UniqueKeySchema{{Name: phoneKeyName}}
 	}
+	if d.hasLines() {
+		schema.UniqueKeys = append(schema.UniqueKeys, &genpinv1.UniqueKeySchema{Name: lineKeyName})
+	}
 	return schema
 }
 
@@ -44,6 +47,8 @@ func (d *Dataset) BuildEvents(writes []Write) []*genpinv1.Event {
 		switch {
 		case write.Stamp.IsDelete():
 			setDelete(event, write.Key)
+		case write.Key.Kind() == KindLine:
+			d.setLinePut(event, write.Key, write.Stamp)
 		case write.Key.IsDocument():
 			events = append(events, d.setDocumentPut(event, write)...)
 		default:
@@ -144,6 +149,8 @@ type Query struct {
 	Vector   VectorID
 	// StartDevice, unless it is 0, is where a reverse walk starts. The query then has only features besides.
 	StartDevice Key
+	// Line, unless it is 0, names the customer instead of Customer. The query then has no search.
+	Line Key
 	// SkippedStepCount is the number of steps on the earlier pages of the walk.
 	SkippedStepCount int
 }
@@ -151,7 +158,7 @@ type Query struct {
 // GetNextPage returns the query that only continues the walk of q, after a page of stepCount steps.
 func (q Query) GetNextPage(stepCount int) Query {
 	return Query{
-		Customer: q.Customer, HasPredicates: q.HasPredicates, HasKey: q.HasKey,
+		Customer: q.Customer, HasPredicates: q.HasPredicates, HasKey: q.HasKey, Line: q.Line,
 		SkippedStepCount: q.SkippedStepCount + stepCount,
 	}
 }
@@ -221,6 +228,9 @@ func (d *Dataset) FillRequest(buffer *RequestBuffer, query Query) *genpinv1.GetC
 	}
 	if query.HasKey {
 		replaceIDsByKey(&buffer.request, query.Customer)
+	}
+	if query.Line != 0 {
+		replaceIDsByLine(&buffer.request, query.Line)
 	}
 	return &buffer.request
 }

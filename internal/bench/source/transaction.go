@@ -84,6 +84,10 @@ func (d *Dataset) GenerateTransaction(writes []Write, stream int, sequence uint6
 			b.add(key, b.random.Float64() < retractionShare)
 		}
 	}
+	if d.hasLines() && b.random.Float64() < lineMoveShare {
+		// The lines that are read most often also move most often.
+		b.add(NewKey(KindLine, d.GetRankedCustomer(d.readRanks.drawRank(&b.random)), 0, 0), false)
+	}
 	return b.writes
 }
 
@@ -164,6 +168,9 @@ func (d *Dataset) AppendInitialCustomer(writes []Write, customer uint32) []Write
 		writes = append(writes, Write{Key: NewKey(KindFeatures, customer, group, 0)})
 	}
 	writes = append(writes, Write{Key: NewKey(KindCustomer, customer, 0, 0)})
+	if d.hasLines() {
+		writes = append(writes, Write{Key: NewKey(KindLine, customer, 0, 0)})
+	}
 	for ordinal := range d.GetOwnDocumentIDCount(customer) {
 		writes = append(writes, Write{Key: NewKey(KindOwnDocument, customer, ordinal, 0)})
 	}
