@@ -27,6 +27,7 @@ A restore ends an open backfill, and the restored cluster begins another, becaus
   the chunk's put but apply its reverse, for lack of a tombstone. The outbox's own backfill comes after it, and copies the outcome.
 - **The reverse value begins with the generation of the edge.** Otherwise a backfilled edge would have another `edge_written_generation` in each direction.
   It also keeps a reversed mark from being counted and listed twice.
+- **A caller could cancel that backfill at first.** Another began 250 ms later, so it gained nothing, and every call on it is now refused with the cause.
 - In a cluster without any entry, a type is complete at once, so an initial load neither waits for a backfill nor is read twice.
 
 `reversible_edge_types` is a list of its own. As a field of `edge_types` it would have made capture declare one type, and so refuse walks along all others.
@@ -38,5 +39,7 @@ A request names reversed hops by number and keeps the type's name, so write sets
 - A type cannot be made irreversible again, and the backfill occupies the graph store's only one.
 - The sequencer's caps on a cut and on a backfill's history count an edge once, although a store gets it twice.
 - A mark whose target id is a surrogate is found only from its source.
-- A restore with `--keep-later-writes` skips the unarchived writes of one set. If the backfill ran meanwhile, it may have copied some of those.
-- Not measured: the backfill of a large graph.
+- A restore with `--keep-later-writes` skips the unarchived writes of one set. A backfill that ended after them is repeated, but
+  the reverse of a lost edge that it has already copied stays.
+- An interrupted shard is copied again from its start, because a checkpoint has no order of keys to resume in. That rewrites rows, so the history budget can
+  pause it, and a long pause ends the transfer again. Not measured: the backfill of a graph whose shards come near that budget.

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
@@ -71,7 +69,7 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 	if GetGeneration(newest) <= generation {
 		return newest
 	}
-	projected := proto.CloneOf(newest)
+	projected := ReopenReverseEdges(newest, generation)
 	projected.ChangeGenerations = slices.DeleteFunc(projected.ChangeGenerations, func(change uint64) bool { return change > generation })
 	projected.Version -= uint64(len(newest.ChangeGenerations) - len(projected.ChangeGenerations))
 	projected.FeatureGroups = removeLater(projected.FeatureGroups, generation)
@@ -100,11 +98,6 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 	}
 	projected.EdgeTypes = removeLater(projected.EdgeTypes, generation)
 	projected.ReversibleEdgeTypes = removeLater(projected.ReversibleEdgeTypes, generation)
-	for _, edgeType := range projected.ReversibleEdgeTypes {
-		if edgeType.CompleteGeneration > generation {
-			edgeType.CompleteGeneration = 0
-		}
-	}
 	projected.UniqueKeys = removeLater(projected.UniqueKeys, generation)
 	projected.Labels = removeLater(projected.Labels, generation)
 	return projected

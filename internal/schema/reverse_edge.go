@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 )
@@ -93,6 +95,17 @@ func CompleteReverseEdges(schema *genpinv1.Schema, beginGeneration, generation u
 		}
 	}
 	return isChanged
+}
+
+// ReopenReverseEdges returns a copy of schema in which the types that became complete after generation are incomplete.
+func ReopenReverseEdges(schema *genpinv1.Schema, generation uint64) *genpinv1.Schema {
+	reopened := proto.CloneOf(schema)
+	for _, edgeType := range reopened.ReversibleEdgeTypes {
+		if edgeType.CompleteGeneration > generation {
+			edgeType.CompleteGeneration = 0
+		}
+	}
+	return reopened
 }
 
 // CheckReverseHop refuses a hop against the edges of type name, unless the generation of x has all their reverse edges.

@@ -185,11 +185,13 @@ func TestCallerCannotFinishTheBackfillOfReverseEdges(t *testing.T) {
 			}
 			return errors.Join(errors.New("status has no backfill"), err)
 		})
-		require.ErrorContains(e.T, e.endBackfill(backfill, false), "can only cancel")
-		require.ErrorContains(e.T, e.stageChunk(backfill, formatEdgeEvent("put_edge", "bob", "ann-0")), "can only cancel")
+		const refusal = "cannot be resumed, finished or cancelled"
+		require.ErrorContains(e.T, e.endBackfill(backfill, false), refusal)
+		require.ErrorContains(e.T, e.stageChunk(backfill, formatEdgeEvent("put_edge", "bob", "ann-0")), refusal)
 		_, err := e.Client.BeginBackfill(ctx, graphStore, backfill.Name)
 		require.Equal(e.T, apierror.BackfillConflict, apierror.GetReason(err), err)
-		require.NoError(e.T, e.endBackfill(backfill, true))
+		require.ErrorContains(e.T, err, refusal)
+		require.ErrorContains(e.T, e.endBackfill(backfill, true), refusal)
 		e.Start("graph")
 		e.waitForReverseEdges()
 		require.Equal(e.T, []string{"ann"}, e.listOwners("ann-0", ""))

@@ -44,8 +44,8 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 		return nil, err
 	}
 	backfill, err := s.findBackfill(ctx, chunk.Store, chunk.BeginGeneration, chunk.HistoryId)
-	if err == nil {
-		err = checkCallerOwns(backfill)
+	if err == nil && sequencer.IsOpen(backfill) {
+		err = sequencer.CheckCallerOwns(backfill)
 	}
 	if err != nil {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
@@ -161,13 +160,4 @@ func (s *Service) waitForReverseBackfill(ctx context.Context, store genpinv1.Sto
 	defer cancel()
 	// After a timeout, BeginBackfill reports the conflict.
 	_, _ = s.config.Cuts.WaitForHead(ctx, func(head *cutlog.Head) bool { return sequencer.FindReverseBackfill(head.Cut) == nil })
-}
-
-// checkCallerOwns refuses a call that would add to a backfill of reverse edges, or finish one before it is complete.
-func checkCallerOwns(backfill *outboxpb.BackfillRecord) error {
-	if !backfill.AddsReverseEdges {
-		return nil
-	}
-	return apierror.NewInvalidField("begin_generation", backfill.BeginGeneration,
-		"the outbox itself runs the backfill %q, and a caller can only cancel it", backfill.Name)
 }

@@ -143,8 +143,8 @@ func (s *Service) EndBackfill(ctx context.Context, request *genpinv1.EndBackfill
 func (s *Service) endLatestBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest, phase genpinv1.BackfillPhase) (*genpinv1.BackfillState, error) {
 	store, beginGeneration := request.Store, request.BeginGeneration
 	latest, err := s.findBackfill(ctx, store, beginGeneration, request.HistoryId)
-	if err == nil && !request.Cancel {
-		err = checkCallerOwns(latest)
+	if err == nil && sequencer.IsOpen(latest) {
+		err = sequencer.CheckCallerOwns(latest)
 	}
 	if err != nil {
 		return nil, err

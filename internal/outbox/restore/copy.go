@@ -17,6 +17,7 @@ import (
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/outboxpb"
+	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -77,6 +78,8 @@ func (c *copier) createManifest(ctx context.Context) (*outboxpb.RestoreManifest,
 	manifest.KeepsLaterWrites = options.KeepsLaterWrites
 	if c.plan.generation > c.archives.consistentGeneration {
 		manifest.ConsistentGeneration = c.archives.consistentGeneration
+		// A later backfill of reverse edges may lack chunks, or edges whose deletes are lost.
+		manifest.Genesis.Schema = schema.ReopenReverseEdges(c.schema, manifest.ConsistentGeneration)
 	}
 	storedNames, err := c.source.readBackfillNames(ctx)
 	if err != nil {

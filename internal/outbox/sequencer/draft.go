@@ -219,7 +219,10 @@ func (d *Draft) UpdatePausedStores(limiter *HistoryLimiter) {
 // BeginBackfill opens a backfill of store. If one with the same name is open, it records the resumption, which ends its idle time.
 func (d *Draft) BeginBackfill(store genpinv1.Store, name string) error {
 	if current := FindBackfill(d.Cut, store); IsOpen(current) {
-		if current.Name == name && !current.AddsReverseEdges {
+		if err := CheckCallerOwns(current); err != nil {
+			return err
+		}
+		if current.Name == name {
 			resumed := proto.CloneOf(current)
 			resumed.ResumeGeneration, d.IsChanged = d.Cut.Generation, true
 			d.setBackfill(resumed)

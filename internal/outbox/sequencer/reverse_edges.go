@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/schema"
 )
@@ -27,6 +28,16 @@ func FindReverseBackfill(cut *outboxpb.Cut) *outboxpb.BackfillRecord {
 		return backfill
 	}
 	return nil
+}
+
+// CheckCallerOwns refuses a call that would begin, resume, extend or end a backfill while backfill adds reverse edges.
+func CheckCallerOwns(backfill *outboxpb.BackfillRecord) error {
+	if !backfill.AddsReverseEdges {
+		return nil
+	}
+	failure := apierror.New(apierror.BackfillConflict, "the graph store has the open backfill %q, which the cluster "+
+		"itself runs for reversible_edge_types; it cannot be resumed, finished or cancelled, so wait until it ends", backfill.Name)
+	return failure.With(apierror.KeyStore, apierror.GetStoreName(backfill.Store))
 }
 
 // BeginReverseBackfill opens a backfill of reverse edges, if one is due. The draft must be otherwise unchanged.
