@@ -94,12 +94,12 @@ func (f *Filters) getEncoding() []byte {
 
 // rejectsEdge reports whether the stored value of an edge of hop fails its predicate.
 func (f *Filters) rejectsEdge(hop int, edge []byte) bool {
-	return f != nil && f.edges[hop] != nil && !storewire.IsMark(edge) && !f.edges[hop].MatchProperties(edge)
+	return f.edges[hop] != nil && !storewire.IsMark(edge) && !f.edges[hop].MatchProperties(edge)
 }
 
 // rejectsNode reports whether the stored value of a node at hop fails its predicate.
 func (f *Filters) rejectsNode(hop int, node []byte) bool {
-	if f == nil || f.nodes[hop] == nil || storewire.IsMark(node) {
+	if f.nodes[hop] == nil || storewire.IsMark(node) {
 		return false
 	}
 	return !f.nodes[hop].MatchProperties(findField(node, fieldnumber.NodeProperties))

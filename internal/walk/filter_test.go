@@ -34,6 +34,7 @@ func drawPropertyGraph(t *testing.T, random *rand.Rand) (*propertyGraph, *testHo
 		if index == 0 || random.IntN(8) > 0 {
 			graph.nodeProperties[id] = predicatetest.DrawProperties(random)
 			graph.nodeProperties[id].Fields["id"] = structpb.NewStringValue(id)
+			addRandomPadding(random, graph.nodeProperties[id])
 			graph.nodes[id] = encodeNode(graph.nodeProperties[id].AsMap())
 		}
 		for range random.IntN(12) {
@@ -46,12 +47,20 @@ func drawPropertyGraph(t *testing.T, random *rand.Rand) (*propertyGraph, *testHo
 		source := fmt.Sprint(index)
 		for _, subkey := range graph.edges[source] {
 			graph.edgeProperties[source+subkey] = predicatetest.DrawProperties(random)
+			addRandomPadding(random, graph.edgeProperties[source+subkey])
 			value, err := proto.Marshal(graph.edgeProperties[source+subkey])
 			require.NoError(t, err)
 			host.applyMutation(9, mvcc.Mutation{Key: []byte(source), Subkey: []byte(subkey), Value: value})
 		}
 	}
 	return graph, host
+}
+
+// addRandomPadding makes some values large enough for the rejectionCache.
+func addRandomPadding(random *rand.Rand, properties *structpb.Struct) {
+	if random.IntN(4) == 0 {
+		properties.Fields["padding"] = structpb.NewStringValue(strings.Repeat("x", minCachedValueBytes))
+	}
 }
 
 // listFilteredSteps returns the walk below source as "hop source target".
@@ -119,6 +128,22 @@ func parseTestPredicate(t *testing.T, text string) *genpinv1.Predicate {
 	parsed, err := predicate.Parse(text)
 	require.NoError(t, err)
 	return parsed
+}
+
+// The test changes the value between the paths, which no store does, to observe which of them is evaluated.
+func TestLargeNodeIsEvaluatedOnceInAWalk(t *testing.T) {
+	filters := compileTestFilters(t, 2, &genpinv1.HopFilter{Hop: 2, Node: parseTestPredicate(t, "a exists")})
+	padding := strings.Repeat("x", minCachedValueBytes)
+	matching := encodeNode(map[string]any{"a": padding})
+	other := encodeNode(map[string]any{"b": padding})
+	target := &vertex{hop: 2, id: []byte("shared")}
+	var walker Walker
+	query := Query{StartID: "start", EdgeTypes: []string{"to", "to"}, PageSize: 1, Filters: filters}
+	walker.Start(query, &Pool{})
+	require.False(t, walker.rejectsValue(nil, target, matching))
+	require.False(t, walker.rejectsValue(nil, target, other))
+	walker.Start(query, &Pool{})
+	require.True(t, walker.rejectsValue(nil, target, other))
 }
 
 func TestCursorIsBoundToFilters(t *testing.T) {

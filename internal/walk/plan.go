@@ -192,7 +192,7 @@ func (w *Walker) AddResult(index int, result *storewire.LookupResult) bool {
 	}
 	edges := result.Rows
 	hasNode := !v.isLoaded && len(edges) > 0 && len(edges[0].Subkey) == 0
-	if hasNode && !w.query.Filters.rejectsNode(v.hop, edges[0].Value) {
+	if hasNode && !w.rejectsValue(nil, v, edges[0].Value) {
 		edges = edges[1:]
 	} else if !v.isLoaded {
 		// The edges of a missing or rejected node are hidden.
@@ -266,7 +266,7 @@ func (w *Walker) addEdges(v *vertex, edges []storewire.Row, scannedThrough []byt
 		child := w.pool.getVertex(v.hop + 1)
 		child.id = append(child.id, edge.Subkey[prefixLength:]...)
 		// The target of a rejected edge is never read.
-		child.isLoaded = w.query.Filters.rejectsEdge(child.hop, value)
+		child.isLoaded = w.rejectsValue(v, child, value)
 		if !child.isLoaded {
 			child.edge = append(child.edge, value...)
 		}

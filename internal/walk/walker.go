@@ -58,8 +58,9 @@ type Walker struct {
 	skippedCount  int
 	filteredCount int
 	// collected has one element for each Collector.
-	collected []ValueSet
-	gaps      gapCache
+	collected  []ValueSet
+	gaps       gapCache
+	rejections rejectionCache
 	// startFailure is set if the start node, which every page holds, is invalid.
 	startFailure *apierror.Error
 	planner
@@ -125,7 +126,7 @@ func (w *Walker) GetCollected(index int) *ValueSet { return &w.collected[index] 
 // GetRetainedBytes returns the memory that the walk holds. Its cost is proportional to the number of vertices that are
 // read ahead, and constant once the walk has ended.
 func (w *Walker) GetRetainedBytes() int {
-	total := cap(w.Page) + cap(w.NextCursor) + w.gaps.byteCount
+	total := cap(w.Page) + cap(w.NextCursor) + w.gaps.byteCount + w.rejections.byteCount
 	for index := range w.collected {
 		total += w.collected[index].getRetainedBytes()
 	}
@@ -143,6 +144,7 @@ func (w *Walker) Release() {
 	clear(w.path)
 	w.path = w.path[:0]
 	w.gaps = gapCache{}
+	w.rejections = rejectionCache{}
 }
 
 // Advance continues the traversal and returns the number of lookups that it needs next, or 0 at the end.
