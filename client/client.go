@@ -17,6 +17,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/schema"
 )
 
 // Error is the type of every error that a server returns; get it with errors.As. Reason is one of
@@ -121,7 +122,14 @@ func (c *Client) GetOutboxSchema(ctx context.Context) (*genpinv1.Schema, error) 
 
 // ExtendSchema adds what addition has and the cluster's schema lacks, and returns the result.
 func (c *Client) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
-	return callAdmin(ctx, c, genpinv1.AdminServiceClient.ExtendSchema, addition)
+	extended, err := callAdmin(ctx, c, genpinv1.AdminServiceClient.ExtendSchema, addition)
+	if err != nil {
+		return nil, err
+	}
+	if err := schema.CheckExtended(addition, extended); err != nil {
+		return nil, err
+	}
+	return extended, nil
 }
 
 // DropFromSchema hides groups and columns from the reads of all later generations, and returns the resulting schema.

@@ -107,11 +107,12 @@ func formatOperand(value reflect.Value) (string, genpinv1.ValueType) {
 	return values.FormatTime(value.Interface().(time.Time)), genpinv1.ValueType_VALUE_TYPE_TIME
 }
 
-// requireAppliedPredicates returns callback or, if request has a predicate or a reverse hop, one that refuses the
-// answer of a gateway that knows neither.
+// requireAppliedPredicates returns callback or, if request has a predicate, a reverse hop or a vector_name, one that
+// refuses the answer of a gateway that has ignored it.
 func requireAppliedPredicates(request *genpinv1.GetContextRequest, callback EncodedReadCallback) EncodedReadCallback {
 	isPlainWalk := len(request.GetWalk().GetFilters()) == 0 && len(request.GetWalk().GetReverseHops()) == 0
-	if isPlainWalk && request.GetDocuments().GetPredicate() == nil {
+	isPlainSearch := request.GetDocuments().GetPredicate() == nil && request.GetDocuments().GetVectorName() == ""
+	if isPlainWalk && isPlainSearch {
 		return callback
 	}
 	return func(encodedResponse []byte, err error) {
@@ -120,7 +121,8 @@ func requireAppliedPredicates(request *genpinv1.GetContextRequest, callback Enco
 			isApplied = isApplied || fields.Number == fieldnumber.GetContextResponseHasAppliedPredicates && fields.Integer != 0
 		}
 		if err == nil && !isApplied {
-			callback(nil, apierror.New(apierror.UpgradeIncomplete, "the gateway has ignored the request's predicates or reverse hops; upgrade every gateway"))
+			callback(nil, apierror.New(apierror.UpgradeIncomplete,
+				"the gateway has ignored the request's predicates, reverse hops or vector_name; upgrade every gateway"))
 			return
 		}
 		callback(encodedResponse, err)

@@ -29,6 +29,7 @@ func TestAnswerThatIgnoresPredicatesIsRefused(t *testing.T) {
 	for _, request := range []*genpinv1.GetContextRequest{
 		{Walk: &genpinv1.WalkQuery{Filters: []*genpinv1.HopFilter{{Hop: 1, Node: Exists("p")}}}},
 		{Documents: &genpinv1.DocumentQuery{Predicate: Exists("p")}},
+		{Documents: &genpinv1.DocumentQuery{VectorName: "large"}},
 	} {
 		var reasons []apierror.Reason
 		read, err := newPendingRead(request, time.Second, func(_ []byte, err error) { reasons = append(reasons, apierror.GetReason(err)) })

@@ -22,11 +22,8 @@ func (s *adminService) ExtendSchema(ctx context.Context, addition *genpinv1.Sche
 	if err != nil {
 		return nil, err
 	}
-	if schema.GetGeneration(extended) == 0 {
-		// An outbox node of release 1f8b8a7 ignores the fields that it does not know.
-		if err := schema.CheckFormat(addition, format.V3); err != nil {
-			return nil, err
-		}
+	if err := schema.CheckExtended(addition, extended); err != nil {
+		return nil, err
 	}
 	s.waitForPublication(ctx, cmp.Or(schema.GetGeneration(extended), extended.HeadGeneration))
 	extended.HeadGeneration = 0

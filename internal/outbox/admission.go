@@ -100,6 +100,11 @@ func (a *admission) CheckSchema(ctx context.Context, encode func(ingest.Rules) *
 	return nil
 }
 
+// checkForwardedAppend refuses a request of which a leader of an earlier release would save only a part.
+func (a *admission) checkForwardedAppend(ctx context.Context, request *genpinv1.AppendRequest) error {
+	return a.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return rules.CheckForwardedAppend(request) })
+}
+
 func (a *admission) buildRules(head *cutlog.Head) ingest.Rules {
 	return ingest.Rules{Schema: head.SchemaIndex, FormatVersion: head.GetFormatVersion(), MissingCapabilities: a.missingCapabilities}
 }

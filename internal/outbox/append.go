@@ -52,6 +52,9 @@ func (s *appendService) Append(ctx context.Context, request *genpinv1.AppendRequ
 		return nil, err
 	}
 	defer release()
+	if err := s.admission.checkForwardedAppend(ctx, request); err != nil {
+		return nil, err
+	}
 	target := s.groups.selectPartition(request.Stream)
 	response, address, err := router.CallUnary(ctx, target.Route, request, func() (*genpinv1.AppendResponse, error) {
 		pending, err := s.startAppend(ctx, target.partition, request)

@@ -81,6 +81,9 @@ func (p *appendPipeline) startRequest(ctx context.Context, request *genpinv1.App
 		return nil, err
 	}
 	defer release()
+	if err := s.admission.checkForwardedAppend(ctx, request); err != nil {
+		return nil, err
+	}
 	if p.target == nil {
 		p.stream, p.target = request.Stream, s.groups.selectPartition(request.Stream)
 	} else if request.Stream != p.stream {

@@ -65,6 +65,15 @@ func CheckFormat(addition *genpinv1.Schema, formatVersion uint32) error {
 	return nil
 }
 
+// CheckExtended refuses extended, the outbox's answer to addition, if a part of addition was ignored. A node of release
+// 1f8b8a7 ignores the fields that it does not know, and stamps no change.
+func CheckExtended(addition, extended *genpinv1.Schema) error {
+	if GetGeneration(extended) != 0 {
+		return nil
+	}
+	return CheckFormat(addition, format.V3)
+}
+
 // extendDeclarations adds the edge types, labels and unique keys of addition that schema lacks.
 func extendDeclarations(schema, addition *genpinv1.Schema) (err *apierror.Error) {
 	schema.EdgeTypes, err = appendMissing("edge_types", schema.EdgeTypes, addition.GetEdgeTypes(),

@@ -100,6 +100,9 @@ func (u *upgrade) upgradeNodes() {
 		if spec.Name != lastNodeName {
 			u.upgradeNode(spec)
 		}
+		if index == 0 {
+			u.checkEarlyUseIsRefused(spec)
+		}
 		isRoleMixed := index == 0 || nodes[index-1].Role != spec.Role
 		isRoleUpgraded := index == len(nodes)-1 || nodes[index+1].Role != spec.Role
 		if isRoleMixed || isRoleUpgraded {

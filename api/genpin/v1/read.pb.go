@@ -1025,8 +1025,8 @@ type GetContextResponse struct {
 	Documents []*Document `protobuf:"bytes,9,rep,name=documents,proto3" json:"documents,omitempty"`
 	// The documents that are marked as invalid at this generation, whatever the filters. The search has skipped them.
 	InvalidDocumentCount uint64 `protobuf:"varint,10,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
-	// Set if the request has a Predicate or reverse_hops. Discard a response that lacks it then: a gateway of release
-	// 1f8b8a7 ignores both.
+	// Set if the request has a Predicate, reverse_hops or a vector_name. Discard a response that lacks it then: a gateway
+	// of release 1f8b8a7 ignores them.
 	HasAppliedPredicates bool `protobuf:"varint,11,opt,name=has_applied_predicates,json=hasAppliedPredicates,proto3" json:"has_applied_predicates,omitempty"`
 	// The distinct unique keys of the request: those of features in their order, then that of walk, then that of documents.
 	Keys []*ResolvedKey `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`

@@ -167,7 +167,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 		destination = appendPreemptibly(destination, entries[i].Body)
 		destination = wire.AppendFixed32(destination, fieldnumber.DocumentScore, math.Float32bits(r.documents.hits[i].score))
 	}
-	if r.hasPredicates() || r.hasReverseHops() {
+	if r.hasPredicates() || r.hasReverseHops() || r.documentQuery.VectorName != "" {
 		destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseHasAppliedPredicates, 1)
 	}
 	destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseMissingVectorCount, r.documents.missingVectorCount)

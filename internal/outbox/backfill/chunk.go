@@ -26,6 +26,10 @@ func (s *Service) StageBackfillChunk(ctx context.Context, chunk *genpinv1.Backfi
 		return nil, err
 	}
 	defer release()
+	checkEvents := func(rules ingest.Rules) *apierror.Error { return rules.CheckForwardedEvents(chunk.Events) }
+	if err := s.config.Admission.CheckSchema(ctx, checkEvents); err != nil {
+		return nil, err
+	}
 	state, _, err := router.CallUnary(ctx, s.config.BulkRoute, chunk, func() (*genpinv1.BackfillState, error) {
 		state, err := s.stageChunk(ctx, chunk)
 		if err == nil {

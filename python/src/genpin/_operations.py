@@ -151,10 +151,13 @@ class Cluster:
         deadline = deadline or self.get_deadline()
         response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
         if not response.has_applied_predicates and (
-            request.walk.filters or request.walk.reverse_hops or request.documents.HasField("predicate")
+            request.walk.filters
+            or request.walk.reverse_hops
+            or request.documents.HasField("predicate")
+            or request.documents.vector_name
         ):
             message = (
-                "UPGRADE_INCOMPLETE: the gateway has ignored the request's predicates or reverse hops; "
+                "UPGRADE_INCOMPLETE: the gateway has ignored the request's predicates, reverse hops or vector_name; "
                 "upgrade every gateway"
             )
             raise GenpinError(message, "FAILED_PRECONDITION", "UPGRADE_INCOMPLETE")
@@ -215,7 +218,14 @@ class Cluster:
 
     def _send_schema(self, schema: common_pb2.Schema) -> Operation[int]:
         method = "/genpin.v1.AdminService/ExtendSchema"
-        return (yield from self._call_gateway(method, schema, common_pb2.Schema, self.get_deadline())).version
+        extended = yield from self._call_gateway(method, schema, common_pb2.Schema, self.get_deadline())
+        # A node of release 1f8b8a7 ignores the fields that it does not know, and records no change_generations.
+        new_fields = ("edge_types", "labels", "unique_keys", "reversible_edge_types", "vectors")
+        ignored_fields = [] if extended.change_generations else [name for name in new_fields if getattr(schema, name)]
+        if ignored_fields:
+            message = f"UPGRADE_INCOMPLETE: the cluster has ignored {', '.join(ignored_fields)}; upgrade every node"
+            raise GenpinError(message, "FAILED_PRECONDITION", "UPGRADE_INCOMPLETE")
+        return extended.version
 
     def drop_from_schema(
         self, groups: Sequence[str], columns: Mapping[str, Sequence[str]], vectors: Sequence[str], default_vector: bool
