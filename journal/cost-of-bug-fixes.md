@@ -72,3 +72,18 @@ The same up to `ec0eba9`, which adds the byte limit for selected groups (K451). 
 |---|---|---|---|
 | `96146e8` | 345, 342, 357, 351 | 24.3, 18.9, 7.4, 10.4 | 175, 230, 27, 90 |
 | `ec0eba9` | 332, 347, 355, 356 | 85.0, 14.7, 8.4, 9.1 | 312, 175, 53, 46 |
+
+## Epochs, source lag and the query features, against `1f8b8a7`
+
+`genpin-bench run --profile local --duration 20s`, alternating, on a 32-core AMD EPYC machine that ran nothing else. No run had an error or a violation.
+Runs with 0.2 cores of steal or more are marked †.
+
+| Commit | CPU µs a read | Read p99, ms | Visibility p50, ms | Visibility p99, ms |
+|---|---|---|---|---|
+| `1f8b8a7` | 385†, 352, 368 | 10.2†, 5.6, 6.5 | 22†, 21, 28 | 39†, 34, 631 |
+| `fd592b5` | 363, 365, 376 | 5.8, 6.0, 5.9 | 23, 25, 24 | 39, 84, 40 |
+| `1f8b8a7` | 378†, 377†, 383 | 9.6†, 6.8†, 6.7 | 22†, 23†, 25 | 39†, 37†, 83 |
+| `cd44eb6` | 371, 393†, 386 | 7.4, 8.1†, 6.6 | 24, 27†, 27 | 41, 45†, 598 |
+
+The cost of a read is within the runs' spread. The median visibility is about 2 ms later, which fits the sequencer's record of each publication.
+The pauses of publication of about 0.6 s occur in both releases, and were not examined.

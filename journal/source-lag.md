@@ -64,3 +64,9 @@ a new stream's data without knowing that there is a source, and `max_staleness` 
 
 Without sources, a read compares three empty lists, and a confirmation has three more bytes. With sources, a read tests its query against each stream that is older than the
 oldest so far. Selecting, releasing and granting one read took 70 to 84 ns without sources, 80 ns with one and 120 to 180 ns with ten, on a busy machine and without allocation. The table of streams is sent on a `Confirm` call only when it has changed, at most once for each read of the head.
+
+## A test without its precondition
+
+`TestVerdictAndWriteSetOutlastRestartsAndTheOutbox` failed under the race detector, with an answer after the restart. It waited for `SOURCE_LAGGING` right after the stream's first marker.
+In 27 of 32 logged runs that wait ended within 33 ms, at a generation before the marker, and all three failures were among those: the marker was then published as fresh, which it was.
+The test now waits for an answer, and for the bound to pass, before it waits for the error.

@@ -146,7 +146,14 @@ func TestStoppedSourceFailsOnlyTheReadsOfItsData(t *testing.T) {
 func TestVerdictAndWriteSetOutlastRestartsAndTheOutbox(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, cluster.Shape{OutboxNodeCount: 1, CoordinatorCount: 3})
-	c.followIdleSource(c.startCRM(client.MaxSourceLag(time.Second)))()
+	const maxLag = time.Second
+	producer := c.startCRM(client.MaxSourceLag(maxLag))
+	stopFollowing := c.followIdleSource(producer)
+	// Reads also fail before the first marker is published, which is not the verdict that must outlast the restart.
+	c.waitForAnswer(newGroupRead("contract"))
+	stopFollowing()
+	require.NoError(t, producer.Flush(c.ctx))
+	time.Sleep(maxLag)
 	_ = c.waitForSourceLagging(newGroupRead("contract"))
 	c.crashNodes(listNames(c.Config.ListNodes())...)
 	c.requireNoAnswer(newGroupRead("contract"))
