@@ -18,8 +18,8 @@ const scanBlockBytes = 64 << 10
 // Damage changes one file, and describes the change.
 type Damage func(fileSystem vfs.FS, path string, random *rand.Rand) (description string, err error)
 
-// DamageFiles applies damage to a random share of the nonempty files in subdirectory of a node's data directory, and to at
-// least one if there is any.
+// DamageFiles applies damage to a random share of the nonempty files in subdirectory of a node's data directory,
+// and to at least one if there is any.
 func (i *Injector) DamageFiles(name, subdirectory string, share float64, damage Damage, random *rand.Rand,
 ) (descriptions []string, err error) {
 	data, err := i.getOfflineDirectory(name)
@@ -79,7 +79,8 @@ func TruncateFile(fileSystem vfs.FS, path string, random *rand.Rand) (descriptio
 		return "", err
 	}
 	// Create unlinks the old file, which stays readable through its handle.
-	return fmt.Sprintf("truncated %s to %d bytes", path, size), writeFile(fileSystem, path, io.NewSectionReader(file, 0, size))
+	err = writeFile(fileSystem, path, io.NewSectionReader(file, 0, size))
+	return fmt.Sprintf("truncated %s to %d bytes", path, size), err
 }
 
 // RemoveFile is a Damage.

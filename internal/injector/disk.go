@@ -140,7 +140,8 @@ func replaceDirectory(destination, source directory) error {
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(writeFile(destination.fs, destination.join(path).path, input), input.Close()); err != nil {
+		err = writeFile(destination.fs, destination.join(path).path, input)
+		if err = errors.Join(err, input.Close()); err != nil {
 			return err
 		}
 	}

@@ -43,7 +43,8 @@ func (i *Injector) ClearFaults(ctx context.Context, name string) error {
 
 // NewPartitionRequest replaces a node's partition: it hears nothing from senders, and receivers hear nothing from it.
 func NewPartitionRequest(senders, receivers []string) *faultpb.SetFaultsRequest {
-	return &faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: senders, BlockedReceivers: receivers}}
+	partition := &faultpb.NetworkPartition{BlockedSenders: senders, BlockedReceivers: receivers}
+	return &faultpb.SetFaultsRequest{Partition: partition}
 }
 
 // NewFailpointRequest arms a failpoint, or disarms it if action is unspecified.

@@ -6,8 +6,8 @@ import (
 )
 
 // Mutex is for a lock that is held across I/O, a timer or a channel operation. It is a sync.Mutex, except after
-// UseSimulatedTime: a goroutine that waits for a sync.Mutex stops the clock of a testing/synctest bubble, so the holder's
-// wait would never end there. The zero value is unlocked.
+// UseSimulatedTime: a goroutine that waits for a sync.Mutex stops the clock of a testing/synctest bubble, so the
+// holder's wait would never end there. The zero value is unlocked.
 type Mutex struct {
 	real      sync.Mutex
 	simulated queueMutex

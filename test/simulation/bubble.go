@@ -97,7 +97,8 @@ func runBubble(t *testing.T, seed uint64, directory string, scenario func(*testi
 	go watchProgress(&progress, done)
 	defer func() {
 		// The nodes are not stopped, because the process ends.
-		if cause := recover(); cause != nil && !strings.Contains(fmt.Sprint(cause), "main bubble goroutine has exited") {
+		cause := recover()
+		if cause != nil && !strings.Contains(fmt.Sprint(cause), "main bubble goroutine has exited") {
 			panic(cause)
 		}
 	}()
@@ -110,12 +111,13 @@ func runBubble(t *testing.T, seed uint64, directory string, scenario func(*testi
 				time.Sleep(progressInterval)
 				progress.Add(1)
 			}
-			exitWithStacks(fmt.Sprintf("the scenario has not ended after %v of simulated time", maxSimulatedTime), getStacks())
+			exitWithStacks(fmt.Sprint("the scenario has not ended by simulated time ", maxSimulatedTime), getStacks())
 		}()
 		platform := newPlatform(seed, directory)
 		defer func() {
+			elapsed := time.Since(startTime).Round(time.Millisecond)
 			fmt.Printf("%s test=%s seed=%d simulated=%v trace=%016x\n",
-				summaryPrefix, t.Name(), seed, time.Since(startTime).Round(time.Millisecond), platform.network.GetTraceHash())
+				summaryPrefix, t.Name(), seed, elapsed, platform.network.GetTraceHash())
 		}()
 		scenario(t, platform)
 	})

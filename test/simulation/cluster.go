@@ -148,7 +148,8 @@ func (c *Cluster) WaitUntil(timeout time.Duration, check func(context.Context) e
 		if err == nil {
 			return
 		}
-		require.True(c.T, time.Now().Before(deadline), "after %v, at %s: %v", timeout, time.Now().UTC().Format(logTimeFormat), err)
+		now := time.Now().UTC()
+		require.True(c.T, now.Before(deadline), "after %v, at %s: %v", timeout, now.Format(logTimeFormat), err)
 	}
 }
 

@@ -74,8 +74,8 @@ func (c *Cluster) CopyDisk(name string) *simdisk.Disk {
 	return m.disk.LosePower(nil)
 }
 
-// SwapDisk gives a node that is not running a copy of disk, and returns the disk that it had. An old disk is a result of
-// CopyDisk. A missing mount is simdisk.New(), and later the returned disk again.
+// SwapDisk gives a node that is not running a copy of disk, and returns the disk that it had. An old disk is a
+// result of CopyDisk. A missing mount is simdisk.New(), and later the returned disk again.
 func (c *Cluster) SwapDisk(name string, disk *simdisk.Disk) *simdisk.Disk {
 	c.T.Helper()
 	require.False(c.T, c.IsRunning(name), "node %s is running: expected it to be killed or stopped first", name)
@@ -108,7 +108,8 @@ func (c *Cluster) DropTraffic(senders, receivers []string) {
 	c.T.Helper()
 	for _, sender := range c.ListNodes(senders...) {
 		for _, receiver := range c.ListNodes(receivers...) {
-			c.Platform.network.SetCut(c.Platform.getMachine(sender).Machine, c.Platform.getMachine(receiver).Machine, true)
+			from, to := c.Platform.getMachine(sender), c.Platform.getMachine(receiver)
+			c.Platform.network.SetCut(from.Machine, to.Machine, true)
 		}
 	}
 }
@@ -124,7 +125,8 @@ func (c *Cluster) Cut(side, otherSide []string) {
 func (c *Cluster) Isolate(nodes ...string) {
 	c.T.Helper()
 	isolated := c.ListNodes(nodes...)
-	c.Cut(isolated, slices.DeleteFunc(c.ListNodes("all"), func(name string) bool { return slices.Contains(isolated, name) }))
+	isIsolated := func(name string) bool { return slices.Contains(isolated, name) }
+	c.Cut(isolated, slices.DeleteFunc(c.ListNodes("all"), isIsolated))
 }
 
 // Heal ends every DropTraffic, Cut and Isolate.

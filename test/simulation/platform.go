@@ -95,7 +95,8 @@ func (p *Platform) NewConfig(shape cluster.Shape, _ string) (*cluster.Config, er
 		// Each process replaces this with its own URL of Bucket.
 		config.BackupURL = (&url.URL{Scheme: "file", Path: filepath.Join(p.Directory, "unused")}).String()
 		for index, spec := range config.ListNodes() {
-			m := &machine{Machine: p.network.AddMachine(), disk: simdisk.New(), random: rand.New(rand.NewPCG(p.Seed, uint64(index)))}
+			random := rand.New(rand.NewPCG(p.Seed, uint64(index)))
+			m := &machine{Machine: p.network.AddMachine(), disk: simdisk.New(), random: random}
 			p.machines[spec.Name] = m
 			spec.Address = m.FormatAddress(grpcPort)
 			spec.HTTPAddress = m.FormatAddress(httpPort)

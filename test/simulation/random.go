@@ -86,7 +86,8 @@ func drawCluster(random *rand.Rand) audit.LocalOptions {
 	return local
 }
 
-// spreadOverSites deals the nodes out to three sites, so that no two members of a group or replicas of a shard share one.
+// spreadOverSites assigns the nodes to three sites in turn, so that no two members of a group or replicas of a shard
+// share one.
 func (p *Platform) spreadOverSites(config *cluster.Config) {
 	nodes := config.ListNodes()
 	for index, spec := range nodes {
@@ -111,7 +112,8 @@ func (p *Platform) injectPowerLoss(faults *injector.Injector, node *cluster.Node
 }
 
 // injectKillBeforePowerLoss lets a process read what its predecessor has not synced, and later loses that.
-func (p *Platform) injectKillBeforePowerLoss(faults *injector.Injector, node *cluster.Node, _ *rand.Rand) (func() error, error) {
+func (p *Platform) injectKillBeforePowerLoss(faults *injector.Injector, node *cluster.Node, _ *rand.Rand,
+) (func() error, error) {
 	lift := func() error {
 		return errors.Join(p.killWithEffect(node.Name, losePower, faults.Kill), faults.Start(node.Name))
 	}

@@ -36,7 +36,7 @@ func watchProgress(progress *atomic.Int64, done <-chan struct{}) {
 			lastProgress = current
 			lastProgressCPUTime = getCPUTime()
 		} else if stacks := getStacks(); isClockStopped(stacks) {
-			exitWithStacks("the simulated clock has stopped, because a sync.Mutex is held across a wait; see wait.Mutex", stacks)
+			exitWithStacks("the simulated clock has stopped, because a sync.Mutex is held across a wait", stacks)
 		} else if getCPUTime()-lastProgressCPUTime > maxCPUTimePerInstant {
 			exitWithStacks("the simulated clock has stopped, because a loop never waits for it", stacks)
 		}

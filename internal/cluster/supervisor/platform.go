@@ -10,7 +10,8 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 )
 
-// Platform provides the processes, disks and network of a cluster. System is this machine's; test/simulation has another.
+// Platform provides the processes, disks and network of a cluster. System is this machine's, and test/simulation has
+// another.
 type Platform interface {
 	// Network is that of clients and tools.
 	node.Network

@@ -90,7 +90,23 @@ func findLeader(status *genpinv1.ClusterStatus) *genpinv1.CoordinatorStatus {
 	return nil
 }
 
-// WaitForPlacement waits until every node serves, no shard moves, and every replica is in sync.
+// listPairedNodes returns the nodes whose groups do not survive the loss of every single member.
+func listPairedNodes(status *genpinv1.ClusterStatus) (names []string) {
+	isPaired := func(group *genpinv1.GroupStatus) bool { return len(group.GetPairedMembers()) > 0 }
+	for _, coordinator := range status.GetCoordinators() {
+		if isPaired(coordinator.Group) {
+			names = append(names, coordinator.Node)
+		}
+	}
+	for _, outbox := range status.GetOutboxNodes() {
+		if slices.ContainsFunc(outbox.Groups, isPaired) {
+			names = append(names, outbox.Node)
+		}
+	}
+	return names
+}
+
+// WaitForPlacement waits until every node serves and is unpaired, no shard moves, and every replica is in sync.
 func (o *Operator) WaitForPlacement(ctx context.Context) error {
 	expectedCount := 0
 	for _, spec := range o.Config.ListNodes() {
@@ -108,11 +124,13 @@ func (o *Operator) WaitForPlacement(ctx context.Context) error {
 				inSyncCount++
 			}
 		}
-		if len(leader.GetMoves()) == 0 && inSyncCount == expectedCount {
+		pairedNodes := listPairedNodes(status)
+		if len(leader.GetMoves()) == 0 && inSyncCount == expectedCount && len(pairedNodes) == 0 {
 			return nil
 		}
 		if wait.Sleep(ctx, pollInterval) != nil {
-			return fmt.Errorf("%d replicas are in sync, expected %d; the unfinished moves are %v", inSyncCount, expectedCount, leader.GetMoves())
+			return fmt.Errorf("%d replicas are in sync, expected %d; the unfinished moves are %v, and the paired nodes %v",
+				inSyncCount, expectedCount, leader.GetMoves(), pairedNodes)
 		}
 	}
 }

@@ -23,7 +23,7 @@ const capacityBytes = 1 << 40
 
 // Disk implements vfs.FS. It is safe for concurrent use.
 type Disk struct {
-	// BeforeSync, if set, is called at the start of every Sync, which it may delay. It must be set before the first use.
+	// BeforeSync, if set, is called at the start of every Sync, which it may delay. Set it before the first use.
 	BeforeSync func()
 
 	// mutex guards every inode.

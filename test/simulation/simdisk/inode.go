@@ -110,7 +110,8 @@ func (n *inode) discardUnsynced(random *rand.Rand) {
 	}
 	n.data = n.data[:n.syncedSize+drawKeptCount(len(n.data)-n.syncedSize)]
 	changedSectors := slices.Sorted(maps.Keys(n.overwrites))
-	for start := (n.syncedSize + sectorBytes - 1) / sectorBytes * sectorBytes; start < len(n.data); start += sectorBytes {
+	firstNewSector := (n.syncedSize + sectorBytes - 1) / sectorBytes * sectorBytes
+	for start := firstNewSector; start < len(n.data); start += sectorBytes {
 		changedSectors = append(changedSectors, start)
 	}
 	for _, start := range changedSectors {
