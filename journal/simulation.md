@@ -37,6 +37,8 @@ Deleting the second was rejected: the YAML runner recovers the whole cluster aft
 To find the last cause, a debugging patch logged the stack of every draw from the seeded generator, and the first difference named it. `select` visits its channels in the order of their addresses,
 and that decided the order of two timers in the heap.
 
+A seed then repeated, but only with the same executable: protobuf derives the whitespace of JSON from a hash of that. The exact build now turns this off, and two different executables gave the same trace.
+
 Without any preemption, three of 18 seeds spun until the kernel killed them for their memory. gRPC retries at once while a transport's writer has failed and its reader has not yet noticed.
 The random yield ends that, and explores more interleavings. An injected partition could also block that reader for good, so a write error now waits for the partition too.
 
@@ -52,6 +54,55 @@ The random yield ends that, and explores more interleavings. An injected partiti
 | `overload`, `misbehaving-clients`, three with PostgreSQL | Unchanged | They still depend on the machine: with 5 s for a read, a starved cluster fails |
 | `test/lostmember`, 4 tests | `lost_member_test.go` | The same steps and commands, with TLS. Each wait has 1 simulated minute, instead of 3 real ones for the test. Leases are 6 s and checkpoints 3 s apart. Disks are swapped instead of renamed |
 | `TestFlipBitSkipsPreallocatedZeros` | `internal/injector` `TestDamageSkipsPreallocatedZeros` | It covers truncation too |
-| `test/audit` | Unchanged, and `TestRandomFaults` | New kinds of fault change what its seed draws. The checker has two more rules for chunks. It accepts `HISTORY_MISMATCH` only while a whole set has wrong disks, which that test does not inject |
+| `test/audit` | Kept, and `TestRandomFaults` | New kinds of fault change what its seed draws. Its single faults now wait until no member is paired; see seed 122 below. The checker has two more rules for chunks. It accepts `HISTORY_MISMATCH` only while a whole set has wrong disks, which that test does not inject |
 
 What the simulated runs lose: true parallelism within a node, the system calls of direct streams, real files and `file://` backups, and pauses that stop every timer. The runs that stay real cover these.
+
+## Planted bugs
+
+Each patch in `test/simulation/planted` disables the mechanism that fixed one bug. Several mechanisms have been rewritten since, so a patch restores the effect, not the old code.
+Seeds run in order from 1, so the seed is also the number of seeds that it took. Each violation was compared with what its patch should cause.
+
+| Bug | Promise | Seed | What the checker reported |
+|---|---|--:|---|
+| K10 | P1 | 6 | The schema and the streams were gone |
+| K35 | P1 | 2 | A stream went back in its epoch and its sequence |
+| K72 | P1 | 3 | A set lacked offsets that generations hold, and did not recover |
+| K187 | P1 | 3 | P1: an acknowledged transaction was missing; also P2, P6 and P7 |
+| K64 | P2 | 2 | P2: a node was absent |
+| K74 | P3 | 11 | P3 and P4: a default read returned an earlier generation |
+| K8 | P4 | 1 | P9: the reported staleness left out the source's lag |
+| K40 | P5 | 1 | P5: `LEASE_EXPIRED` with 206 ms left |
+| K288 | P6 | 1 | A generation was published with a part of a staged transaction |
+| K124 | P7 | 2 | P7: a transaction preceded a chunk that was acknowledged before it |
+| K25 | Recovery | 1 | A member did not recover within a minute |
+
+These counts come from three builds of one hour, before the last change under "Exact replay". Another build takes other courses.
+
+Planting found two gaps:
+- **The checker** compared only transactions with the time of their acknowledgement, so it could not have seen K124. It now compares chunks too, for P7 and for staleness.
+- **The schedule** missed K74 and K72 in 16 seeds each. A running gateway remembers the newest publication, and a surviving member that is up to date loses nothing. So one episode now starts
+  every node cold, one by one, with old coordinator disks, and another stops the survivor before the majority loses its mounts.
+
+Three more were tried and not kept:
+- K11 (replayed records stay in the page cache) was missed in 16 seeds. It needs a kill within an fsync and then a power loss, and one member's recovery repairs that loss anyway.
+- K189 (a committed append is refused at a halt) was missed in 16 seeds. It needs one set to run on while another halts. It was not tried with more seeds.
+- The patch for K79 moved the deadline of every call, so the failure that it caused proved nothing. The audit cannot tell a late error from a timeout.
+
+The first version of `scripts/plant-bugs` credited two patches with failures of the previous one, whose seeds were still running. The violations did not fit the patches, which gave it away.
+
+## Sweeps
+
+At `3e98c9f`, 193 seeds above 48 were run before time ran out. 191 passed. Those were run again, and 189 of them took the same course: 98.95%. The goal was 200 seeds, all passing, and 99%.
+
+| Failure | Explanation |
+|---|---|
+| The clock stopped, in the first runs and in 2 of 18 seeds | The locks above |
+| `shard-damage` found no file to corrupt | A kill took no simulated time, so the next step read the coordinator's report of the dead host. An exit now takes 2 ms |
+| `HISTORY_MISMATCH` in 3 of the first 4 seeds | The documented halt of a set on wrong disks, which no earlier schedule had caused. The checker accepts it only then, and the recorder opens the Go producers again |
+| Seed 34 of 48: P2, a unique key | The workload: one-off appends without a receipt wrote shared keys, so their order was unknown. They no longer do |
+| Seed 122: P10, no confirmation for 6 s | The schedule isolated a coordinator as a single fault while the log shows it still paired, after a lost member. That case is documented to wait. Single faults now begin only once no member is paired. The fix changed the executable, so that run could not be repeated with it |
+| Seed 156: two `HISTORY_MISMATCH` errors | **Open.** Set 0 had run on old disks. Up to 0.8 s after its right disks were back, two calls still got the earlier refusal, apparently from the nodes of set 1. That ended by itself, and nothing was lost. But a producer takes this error as final |
+| Seeds 98 and 203 did not replay | **Open.** The cause is unknown. All four runs passed |
+
+No sweep found a lost write or a wrong answer.
