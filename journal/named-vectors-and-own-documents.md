@@ -1,4 +1,4 @@
-# Named vectors and own documents (issue 32, items 3 and 4)
+# Named vectors and own documents
 
 The outbox writes blind, so neither feature may read before a write.
 
