@@ -280,6 +280,6 @@ func (c *client) drawEvents(space keySpace, m marker) []*genpinv1.Event {
 		// Other clients write the same unique keys and notes, and this transaction may get no known position among theirs.
 		return events
 	}
-	events = append(events, c.drawKeyEvents(space, space.formatNodeID(0, index))...)
+	events = append(events, c.drawKeyEvents(space.formatNodeID(0, index))...)
 	return c.addNoteEvents(events, m, map[string]bool{})
 }
