@@ -33,6 +33,7 @@ const (
 	checkSourceBound  = "P9 no answer pairs a write with a source that is older than the bound"
 	checkSourceAge    = "P9 staleness covers each source whose data the read uses"
 	checkSourceError  = "P9 SOURCE_LAGGING names a stream whose data the read uses"
+	checkSourceLags   = "P9 a default read gets SOURCE_LAGGING only if the source is at least half its bound behind (timing)"
 	checkMarkAnswered = "invalid items: no read that needs a mark is answered"
 	checkMarkError    = "invalid items: INVALID_ITEM names a current mark that the read needs"
 	checkGroupRead    = "schema: no read that names a group outside its generation's schema is answered"
@@ -159,7 +160,14 @@ func (c *checker) indexAppend(call *history.Call) {
 	}
 	receipt := decodeMessage(call.Response, &genpinv1.AppendResponse{})
 	if index := findInterval(c.refusals, call.Sent); index >= 0 && call.Received < c.refusals[index].end {
-		c.require(checkRefusal, call.Error != nil || receipt.Duplicate, "%s got {%v} at %v", stamp, receipt, call.Received)
+		c.require(
+			checkRefusal,
+			call.Error != nil || receipt.Duplicate,
+			"%s got {%v} at %v",
+			stamp,
+			receipt,
+			call.Received,
+		)
 	}
 	if call.Error != nil {
 		return
@@ -216,27 +224,45 @@ func (c *checker) checkTransactions() {
 		generations := slices.Sorted(maps.Keys(t.generations))
 		isRepeated := false
 		for index, generation := range generations {
-			isRepeated = isRepeated || slices.ContainsFunc(generations[:index], func(other uint64) bool { return c.contains(generation, other) })
+			isRepeated = isRepeated ||
+				slices.ContainsFunc(
+					generations[:index],
+					func(other uint64) bool { return c.contains(generation, other) },
+				)
 		}
 		c.require(checkAppliedOnce, !isRepeated, "%s is in generations %d", t.stamp, generations)
 		if t.receiptGeneration != 0 {
 			earlier := c.findLatest(c.receipts, parseStampTime(t.stamp), c.firstSeen[t.receiptGeneration])
-			c.require(checkCausality, c.contains(t.receiptGeneration, earlier), "%s is in generation %d, which lacks %d",
-				t.stamp, t.receiptGeneration, earlier)
+			c.require(
+				checkCausality,
+				c.contains(t.receiptGeneration, earlier),
+				"%s is in generation %d, which lacks %d",
+				t.stamp,
+				t.receiptGeneration,
+				earlier,
+			)
 		}
 	}
 }
 
 func (r read) String() string {
-	return fmt.Sprintf("read {%v} on %s from %v to %v returned generation %d, error %v", r.request, r.Node, r.Sent, r.Received,
-		r.response.GetGeneration(), r.Error)
+	return fmt.Sprintf(
+		"read {%v} on %s from %v to %v returned generation %d, error %v",
+		r.request,
+		r.Node,
+		r.Sent,
+		r.Received,
+		r.response.GetGeneration(),
+		r.Error,
+	)
 }
 
 func (r read) isDefault() bool { return r.request.LeaseToken == "" && r.request.MaxStaleness == nil }
 
 // listSources returns the followed streams whose data the read uses.
 func (r read) listSources() (streams []string) {
-	if query := r.request.Features; query != nil && (len(query.Groups) == 0 || slices.Contains(query.Groups, featureSource)) {
+	if query := r.request.Features; query != nil &&
+		(len(query.Groups) == 0 || slices.Contains(query.Groups, featureSource)) {
 		streams = append(streams, featureSource)
 	}
 	if slices.Contains(r.request.Walk.GetEdgeTypes(), edgeSource) {
@@ -269,7 +295,13 @@ func (c *checker) checkResponse(r read) {
 	c.require(checkContents, slices.Equal(items, expected.items), "%v: has %q, expected %q", r, items, expected.items)
 	if t := c.transactions[r.request.Features.GetEntityId()]; t != nil && t.receiptGeneration != 0 {
 		if c.getEpoch(t.receiptGeneration).branch == trunk {
-			c.require(checkSaved, len(r.response.Features) == 1, "%s of generation %d is missing", t.stamp, t.receiptGeneration)
+			c.require(
+				checkSaved,
+				len(r.response.Features) == 1,
+				"%s of generation %d is missing",
+				t.stamp,
+				t.receiptGeneration,
+			)
 		} else {
 			c.coverage["acknowledged writes in discarded branches"]++
 		}
@@ -296,23 +328,35 @@ func (c *checker) checkResponse(r read) {
 	c.checkSources(r)
 }
 
+// getSourcePosition returns the time up to which generation has the commits of the source of stream, or 0.
+func (c *checker) getSourcePosition(stream string, generation uint64) time.Duration {
+	kind := map[string]string{featureSource: "row", edgeSource: "edge"}[stream]
+	return parseStampTime(c.getVersion(itemKey{kind, formatOwner(0), stream}, generation).stamp)
+}
+
 func (c *checker) checkSources(r read) {
 	generation := r.response.Generation
-	getTime := func(key itemKey) time.Duration { return parseStampTime(c.getVersion(key, generation).stamp) }
 	var lastWriteTime time.Duration
 	for index := range ownerCount {
-		lastWriteTime = max(lastWriteTime, getTime(itemKey{"row", formatOwner(index), baseGroup}))
+		stamp := c.getVersion(itemKey{"row", formatOwner(index), baseGroup}, generation).stamp
+		lastWriteTime = max(lastWriteTime, parseStampTime(stamp))
 	}
 	bound := cmp.Or(r.request.MaxStaleness.AsDuration(), c.leases[r.request.LeaseToken].sourceBound, maxSourceLag)
 	for _, stream := range r.listSources() {
-		kind := map[string]string{featureSource: "row", edgeSource: "edge"}[stream]
-		position := getTime(itemKey{kind, formatOwner(0), stream})
+		position := c.getSourcePosition(stream, generation)
 		if position == 0 {
 			continue // The stream may not have been opened yet.
 		}
 		lag := lastWriteTime - position
-		c.require(checkSourceBound, float64(lag)*(1-clockRateTolerance) <= float64(bound), "%v: %s lags by %v, above %v",
-			r, stream, lag, bound)
+		c.require(
+			checkSourceBound,
+			float64(lag)*(1-clockRateTolerance) <= float64(bound),
+			"%v: %s lags by %v, above %v",
+			r,
+			stream,
+			lag,
+			bound,
+		)
 		if staleness := r.response.Staleness; staleness != nil {
 			age := r.Sent - position
 			c.require(checkSourceAge, float64(age)*(1-clockRateTolerance) <= float64(staleness.AsDuration()),
@@ -331,7 +375,10 @@ func (c *checker) checkFailure(r read) {
 		c.require(checkDiscarded, true, "")
 	}
 	// A token is unknown to old disks too.
-	hasWrongDisks := slices.ContainsFunc(c.refusals, func(i interval) bool { return i.start <= r.Received && r.Sent <= i.end })
+	hasWrongDisks := slices.ContainsFunc(
+		c.refusals,
+		func(i interval) bool { return i.start <= r.Received && r.Sent <= i.end },
+	)
 	isDocumented := true
 	switch failure.Reason {
 	case "INVALID_ITEM":
@@ -345,12 +392,28 @@ func (c *checker) checkFailure(r read) {
 	case "SOURCE_LAGGING":
 		isUsed := slices.Contains(r.listSources(), failure.Metadata["stream"])
 		c.require(checkSourceError, isUsed && r.request.MaxStaleness == nil, "%v", r)
+		if r.isDefault() {
+			published := c.findLatest(c.publications, r.Sent, r.Received)
+			age := r.Received - c.getSourcePosition(failure.Metadata["stream"], published)
+			c.require(checkSourceLags, age >= maxSourceLag/2, "%v, but the source is only %v behind", r, age)
+		}
 	case "STORE_UNAVAILABLE", "STORE_LAGGING":
-		isUsed := map[string]bool{"feature": r.request.Features != nil, "graph": r.request.Walk != nil, "document": r.request.Documents != nil}
+		isUsed := map[string]bool{
+			"feature":  r.request.Features != nil,
+			"graph":    r.request.Walk != nil,
+			"document": r.request.Documents != nil,
+		}
 		c.require(checkStoreError, isUsed[failure.Metadata["store"]], "%v", r)
 	case "LEASE_EXPIRED", "GENERATION_NOT_PUBLISHED":
 		if isLeased && !hasDiscardedToken && !hasWrongDisks {
-			c.require(checkLease, lease.expiry <= r.Received, "%v, but its lease on %d lasts until %v", r, lease.generation, lease.expiry)
+			c.require(
+				checkLease,
+				lease.expiry <= r.Received,
+				"%v, but its lease on %d lasts until %v",
+				r,
+				lease.generation,
+				lease.expiry,
+			)
 		}
 	case "HISTORY_MISMATCH":
 		isDocumented = hasDiscardedToken || hasWrongDisks
@@ -358,7 +421,8 @@ func (c *checker) checkFailure(r read) {
 		isDocumented = r.request.MaxStaleness != nil
 	case "COORDINATOR_UNAVAILABLE", "OVERLOADED":
 	default:
-		isDocumented = failure.Reason == "" && (failure.Code == codes.Unavailable || failure.Code == codes.DeadlineExceeded)
+		isDocumented = failure.Reason == "" &&
+			(failure.Code == codes.Unavailable || failure.Code == codes.DeadlineExceeded)
 	}
 	c.require(checkError, isDocumented, "%v", r)
 }

@@ -189,7 +189,9 @@ func (c *clients) waitForService(ctx context.Context) error {
 func (c *clients) scanMarkers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
 	defer cancel()
-	barrier := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: c.buildMarker(c.newStamp("barrier"))}}}
+	barrier := &genpinv1.AppendRequest{
+		Transactions: []*genpinv1.Transaction{{Events: c.buildMarker(c.newStamp("barrier"))}},
+	}
 	receipt := &genpinv1.AppendResponse{}
 	if failure := c.call(history.Append, barrier, receipt); failure != nil {
 		return fmt.Errorf("append before the scan: %w", failure)

@@ -41,7 +41,10 @@ var corruptions = []corruption{
 		return strings.Contains(r.request.Features.GetEntityId(), "/")
 	}},
 	{checkContents, func(r *read) bool { r.response.InvalidDocumentCount++; return true }},
-	{checkMonotonic, func(r *read) bool { r.response.Generation -= min(100, r.response.Generation); return r.isDefault() }},
+	{
+		checkMonotonic,
+		func(r *read) bool { r.response.Generation -= min(100, r.response.Generation); return r.isDefault() },
+	},
 	{checkBound, func(r *read) bool {
 		r.request.MaxStaleness = durationpb.New(time.Nanosecond)
 		return r.request.LeaseToken == ""
@@ -80,7 +83,15 @@ func checkCorruptions(recorded *history.History, result *report) {
 		}
 		// Half of the reads stay intact, so that the model keeps its evidence.
 		if choice := index % (2 * len(corruptions)); choice < len(corruptions) && corruptions[choice].apply(&r) {
-			corrupted.Calls[index], _ = history.NewCall(call.Method, call.Node, call.Sent, call.Received, r.request, r.response, r.Error)
+			corrupted.Calls[index], _ = history.NewCall(
+				call.Method,
+				call.Node,
+				call.Sent,
+				call.Received,
+				r.request,
+				r.response,
+				r.Error,
+			)
 		}
 	}
 	counts := checkHistory(&corrupted).violationCounts

@@ -1,5 +1,5 @@
-// Command recordcheck records clients while a cluster of processes is rolled back, restarted and cut off, and checks the
-// record. It covers what test/audit does not: discarded generations, the backup location's marker, invalid items, the
+// Command recordcheck records clients while a cluster of processes is rolled back, restarted and cut off, and checks
+// the record. It covers what test/audit does not: discarded generations, the location's marker, invalid items, the
 // schema of a generation, and sources that write only some data. scripts/check-records runs both.
 package main
 
@@ -35,7 +35,12 @@ type options struct {
 
 func main() {
 	var o options
-	flag.StringVar(&o.binary, "binary", "", "the genpin executable; without it, the record in -directory is only checked")
+	flag.StringVar(
+		&o.binary,
+		"binary",
+		"",
+		"the genpin executable; without it, the record in -directory is only checked",
+	)
 	flag.StringVar(&o.directory, "directory", "recordcheck-output", "receives the record, the data and the logs")
 	flag.StringVar(&o.engine, "engine", string(cluster.EngineMemory), "memory or pebble")
 	flag.Uint64Var(&o.seed, "seed", 1, "selects the workload and the faults")
@@ -90,7 +95,11 @@ func recordCluster(o options, path string) (err error) {
 		writer.Write(history.Record{Failure: fmt.Sprintf("at %v: %v", writer.GetTime(), err)})
 	}
 	faults := injector.New(injector.Options{
-		Config: config, Dialer: nodes.Dialer, Supervisor: nodes, Timeout: recoveryTimeout, OnUnexpectedExit: recordFailure,
+		Config:           config,
+		Dialer:           nodes.Dialer,
+		Supervisor:       nodes,
+		Timeout:          recoveryTimeout,
+		OnUnexpectedExit: recordFailure,
 	})
 	if err := runWorkload(context.Background(), o, nodes, faults, writer); err != nil {
 		recordFailure(err)

@@ -87,7 +87,10 @@ func (m *model) addTransactions(transactions map[string]*transaction) {
 	}
 	for _, versions := range m.versions {
 		slices.SortFunc(versions, func(a, b version) int {
-			return cmp.Or(cmp.Compare(a.generation, b.generation), cmp.Compare(parseStampTime(a.stamp), parseStampTime(b.stamp)))
+			return cmp.Or(
+				cmp.Compare(a.generation, b.generation),
+				cmp.Compare(parseStampTime(a.stamp), parseStampTime(b.stamp)),
+			)
 		})
 	}
 }
@@ -163,7 +166,8 @@ func (m *model) computeAnswer(request *genpinv1.GetContextRequest, generation ui
 		}
 	}
 	// An owner's transaction writes both of its nodes.
-	if walk := request.Walk; m.addItem(&a, itemKey{"node", walk.GetStartNodeId(), ""}, generation) && len(walk.EdgeTypes) > 0 {
+	if walk := request.Walk; m.addItem(&a, itemKey{"node", walk.GetStartNodeId(), ""}, generation) &&
+		len(walk.EdgeTypes) > 0 {
 		if m.addItem(&a, itemKey{"edge", walk.StartNodeId, walk.EdgeTypes[0]}, generation) {
 			m.addItem(&a, itemKey{"node", formatTarget(walk.StartNodeId), ""}, generation)
 		}
@@ -195,7 +199,11 @@ func visitItems(request *genpinv1.GetContextRequest, response *genpinv1.GetConte
 		visit(itemKey{"node", start.Id, ""}, start.WrittenGeneration, start.Properties)
 	}
 	for _, step := range response.GetWalk().GetSteps() {
-		visit(itemKey{"edge", step.SourceId, request.Walk.EdgeTypes[0]}, step.EdgeWrittenGeneration, step.EdgeProperties)
+		visit(
+			itemKey{"edge", step.SourceId, request.Walk.EdgeTypes[0]},
+			step.EdgeWrittenGeneration,
+			step.EdgeProperties,
+		)
 		visit(itemKey{"node", step.Target.Id, ""}, step.Target.WrittenGeneration, step.Target.Properties)
 	}
 	for _, document := range response.GetDocuments() {

@@ -81,8 +81,15 @@ func (c *clients) drawQueries(random *rand.Rand) *genpinv1.GetContextRequest {
 	// Bit i selects part i.
 	parts := min(1+random.IntN(12), 7)
 	if parts&1 != 0 {
-		groups := pickElement(random, nil, []string{baseGroup}, []string{baseGroup, markedGroup}, []string{baseGroup, wideGroup},
-			[]string{baseGroup, featureSource}, []string{baseGroup, c.drawAddedName(random)})
+		groups := pickElement(
+			random,
+			nil,
+			[]string{baseGroup},
+			[]string{baseGroup, markedGroup},
+			[]string{baseGroup, wideGroup},
+			[]string{baseGroup, featureSource},
+			[]string{baseGroup, c.drawAddedName(random)},
+		)
 		request.Features = &genpinv1.FeatureQuery{EntityId: owner, Groups: groups, Packed: random.IntN(3) == 0}
 	}
 	if parts&2 != 0 {
@@ -114,7 +121,11 @@ func (c *clients) unpackRows(response *genpinv1.GetContextResponse) bool {
 		}
 		cells, err := row.Decode(nil, columns, group.PackedRow)
 		if err != nil {
-			c.writer.Write(history.Record{Failure: fmt.Sprintf("decode {%v} of generation %d: %v", group, response.Generation, err)})
+			c.writer.Write(
+				history.Record{
+					Failure: fmt.Sprintf("decode {%v} of generation %d: %v", group, response.Generation, err),
+				},
+			)
 			return false
 		}
 		group.PackedRow = nil

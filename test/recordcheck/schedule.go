@@ -130,7 +130,10 @@ func (s *schedule) rollBackEverything(ctx context.Context) error {
 	}
 	return s.restartCluster(func() error {
 		s.recordFault(branchEnd, "")
-		return errors.Join(applyToNodes(s.nodesWithDisks, s.restoreDisk), replaceDirectory(s.location, s.location+".copy"))
+		return errors.Join(
+			applyToNodes(s.nodesWithDisks, s.restoreDisk),
+			replaceDirectory(s.location, s.location+".copy"),
+		)
 	})
 }
 
@@ -143,7 +146,8 @@ func (s *schedule) rollBackAndUndo(ctx context.Context) error {
 	}
 	witness := pickElement(s.random, "archive", "coordinators", "replicas")
 	nodes := slices.DeleteFunc(slices.Clone(s.nodesWithDisks), func(node *cluster.Node) bool {
-		return witness == "coordinators" && node.Role == cluster.RoleCoordinator || witness == "replicas" && node.Role == cluster.RoleStore
+		return witness == "coordinators" && node.Role == cluster.RoleCoordinator ||
+			witness == "replicas" && node.Role == cluster.RoleStore
 	})
 	var undoSteps []func() error
 	return s.requireRefusal(ctx, "old disks except the "+witness, func() (err error) {
@@ -191,7 +195,8 @@ func (s *schedule) unmountLocation(ctx context.Context) error {
 		if !isLost {
 			return replaceDirectory(s.location, s.location+".aside")
 		}
-		output, err := exec.CommandContext(ctx, s.binary, "backups", "mark", "--config", s.nodes.GetConfigPath()).CombinedOutput()
+		output, err := exec.CommandContext(ctx, s.binary, "backups", "mark", "--config", s.nodes.GetConfigPath()).
+			CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("genpin backups mark: %w: %s", err, output)
 		}

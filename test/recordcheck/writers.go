@@ -18,7 +18,7 @@ import (
 const (
 	// baseGroup is never invalid, unlike markedGroup. The columns of wideGroup are added and dropped.
 	baseGroup, markedGroup, wideGroup = "base", "marked", "wide"
-	// featureSource declares that it writes the group of its name. edgeSource writes the edge type of its name undeclared.
+	// featureSource declares that it writes the group of its name. edgeSource writes its edge type undeclared.
 	featureSource, edgeSource = "crm", "links"
 	ownerEdgeType             = "has"
 	// addedPrefix begins the name of a group or column that the schema has only for a while.
@@ -42,9 +42,14 @@ func buildColumns(name string) []*genpinv1.Column {
 func (c *clients) createSchema(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	schema := &genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: 2, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT}}
+	schema := &genpinv1.Schema{
+		Documents: &genpinv1.DocumentSchema{Dimension: 2, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT},
+	}
 	for _, name := range []string{baseGroup, markedGroup, wideGroup, featureSource} {
-		schema.FeatureGroups = append(schema.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: name, Columns: buildColumns("stamp")})
+		schema.FeatureGroups = append(
+			schema.FeatureGroups,
+			&genpinv1.FeatureGroupSchema{Name: name, Columns: buildColumns("stamp")},
+		)
 	}
 	if !c.repeatCall(ctx, history.ExtendSchema, schema, &genpinv1.Schema{}) {
 		return errors.New("the schema was not created")
@@ -72,7 +77,12 @@ func buildNode(id, stamp string) *genpinv1.Event {
 }
 
 func buildEdge(owner, edgeType, stamp string) *genpinv1.Event {
-	put := &genpinv1.PutEdge{SourceId: owner, Type: edgeType, TargetId: formatTarget(owner), Properties: buildValues(stamp)}
+	put := &genpinv1.PutEdge{
+		SourceId:   owner,
+		Type:       edgeType,
+		TargetId:   formatTarget(owner),
+		Properties: buildValues(stamp),
+	}
 	return &genpinv1.Event{Change: &genpinv1.Event_PutEdge{PutEdge: put}}
 }
 
@@ -104,12 +114,15 @@ func drawOwnerEvents(random *rand.Rand, owner, stamp string) []*genpinv1.Event {
 		drawMark(buildNode(target, stamp), genpinv1.Store_STORE_GRAPH, &genpinv1.Item{Id: target, NodeType: "node"}),
 		drawMark(buildEdge(owner, ownerEdgeType, stamp), genpinv1.Store_STORE_GRAPH,
 			&genpinv1.Item{Id: owner, EdgeType: ownerEdgeType, TargetId: target}),
-		drawMark(&genpinv1.Event{Change: &genpinv1.Event_PutDocument{PutDocument: document}}, genpinv1.Store_STORE_DOCUMENT,
-			&genpinv1.Item{Id: owner}),
+		drawMark(
+			&genpinv1.Event{Change: &genpinv1.Event_PutDocument{PutDocument: document}},
+			genpinv1.Store_STORE_DOCUMENT,
+			&genpinv1.Item{Id: owner},
+		),
 	}
 }
 
-// runStream appends the requests of buildRequest, each until it has a receipt. After a refusal it opens the stream again.
+// runStream appends the requests of buildRequest, each until it has a receipt. A refusal reopens the stream.
 func (c *clients) runStream(ctx context.Context, open *genpinv1.OpenStreamRequest,
 	buildRequest func(isFirst bool) *genpinv1.AppendRequest,
 ) {
@@ -177,7 +190,7 @@ func (c *clients) changeSchema(ctx context.Context, names []string) []string {
 	return append(names, name)
 }
 
-// runSource follows a source that commits continuously, so a stamp's time is the source's position. It sometimes stalls.
+// runSource follows a source that commits continuously, so a stamp's time is its position. It sometimes stalls.
 func (c *clients) runSource(ctx context.Context, random *rand.Rand, stream string) {
 	open := &genpinv1.OpenStreamRequest{Stream: stream, FollowsSource: true, MaxSourceLag: durationpb.New(maxSourceLag)}
 	if stream == featureSource {
@@ -199,6 +212,9 @@ func (c *clients) runSource(ctx context.Context, random *rand.Rand, stream strin
 				events = append(events, buildEdge(formatOwner(index), stream, stamp))
 			}
 		}
-		return &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}, SourceMarker: marker.Marker}
+		return &genpinv1.AppendRequest{
+			Transactions: []*genpinv1.Transaction{{Events: events}},
+			SourceMarker: marker.Marker,
+		}
 	})
 }

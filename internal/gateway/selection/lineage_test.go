@@ -16,7 +16,12 @@ const lineageHistoryID = 2
 func newLineageTracker() *Tracker { return NewTracker(new(History), time.Minute, time.Minute, nil) }
 
 func (t *Tracker) confirmGeneration(generation uint64, epochs lineage.Lineage) {
-	publication := &genpinv1.Publication{HistoryId: lineageHistoryID, PublishedGeneration: generation, Floor: 1, Lineage: epochs}
+	publication := &genpinv1.Publication{
+		HistoryId:           lineageHistoryID,
+		PublishedGeneration: generation,
+		Floor:               1,
+		Lineage:             epochs,
+	}
 	t.ObserveConfirmation(Confirmation{Publication: publication})
 }
 
@@ -82,13 +87,24 @@ func TestFreshnessOfADiscardedGenerationIsForgotten(t *testing.T) {
 
 		epochs := lineage.Lineage(nil).BeginEpoch(10, 1, 0)
 		first := epochs.FindNext(10)
-		current := &genpinv1.Publication{HistoryId: lineageHistoryID, PublishedGeneration: first, Floor: 1, Lineage: epochs}
+		current := &genpinv1.Publication{
+			HistoryId:           lineageHistoryID,
+			PublishedGeneration: first,
+			Floor:               1,
+			Lineage:             epochs,
+		}
 		if isAnnouncedFirst {
 			tracker.ObservePublication(current)
 		}
 		confirmSources(tracker, current, 101*second, newCRM(-1))
-		require.False(t, tracker.GetGrant(newConfirmedPin(contractRead, first, 101*second), first, 101*second).IsStalenessKnown)
-		require.True(t, tracker.GetGrant(newConfirmedPin(usageRead, first, 101*second), first, 101*second).IsStalenessKnown)
+		require.False(
+			t,
+			tracker.GetGrant(newConfirmedPin(contractRead, first, 101*second), first, 101*second).IsStalenessKnown,
+		)
+		require.True(
+			t,
+			tracker.GetGrant(newConfirmedPin(usageRead, first, 101*second), first, 101*second).IsStalenessKnown,
+		)
 		require.EqualValues(t, 1, tracker.GetFloor())
 	}
 }

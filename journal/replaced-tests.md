@@ -1,0 +1,50 @@
+# A check of the tests that were replaced since `1f8b8a7`
+
+By an independent tester (a model) who wrote none of the changes. It listed the 200 test functions that are gone or renamed, and read the
+differences of the Go tests that changed, and of both checkers. It compared the fault scenarios with their successors. Deleted unit
+tests of terms, of schema caching and of capture's server selection, and those in Python, were matched to successors by name only.
+
+**Verdict:** three scenarios had no successor, and are restored. Two assertions are withdrawn with their mechanism. Three things are weaker, as stated below.
+
+## Restored, in `test/simulation/returning_disk_test.go`
+
+| Deleted | Missing case | Now |
+|---|---|---|
+| `TestReplicaWithGenerationsOfOldDisksStopsServing`, `TestReplicaWithAnOldDiskAnswersNoReadWithoutTheOutbox` | The replica's branch has *higher* numbers than the right one. The successors had only lower ones | `TestReplicaOfAnUndoneRollbackAnswersNoRead` |
+| The end of `TestReplicaAheadOfTheOutboxRefusesReadsAndKeepsItsData` | The kept data is served again, without a sibling or a backup | `TestReplicaServesItsKeptDataOnceTheRightDisksAreBack` |
+| `TestHostWithTwoShardsDoesNotRestoreADiscardedBackup` | The discarded backup is the only one | `TestDiscardedBackupIsNotRestoredIfItIsTheOnlyOne` |
+
+## Withdrawn
+
+- **A replica that was ahead resumed without a restart.** Written that way, the second test above failed. Once the outbox has begun an epoch without the replica's
+  generation, the replica refuses reads until it restarts, and its log says so. The test has that restart. Before such an epoch, none is needed.
+- **`TestOldDisksHaltIfOtherMountPointsHaveOlderSegments`** gave two nodes an old copy of the whole location, and the third the current one. Its successor's copies lack the
+  marker. By reading `HeadCheck.RecordClaim`, the first marked location that answers decides, so with old disks on every node a marked old copy can now hide the rollback.
+  The unarchived writes are then not the only ones lost. Their tokens are still refused.
+
+## Weaker
+
+| Change | Why | Left to |
+|---|---|---|
+| The simulated schedules have seed 1, where the real ones drew a seed | CI no longer meets new sequences of `random` by itself | `scripts/simulate -s`, and `TestPostgresFeatureStore`, which still draws one |
+| The audit accepts any `SOURCE_LAGGING` of a stream that was ever followed | It would pass a cluster that fails reads without a lag | `TestFaultsOfTheClusterAreNoSourceLag`, and a new check in `test/recordcheck` |
+| K290's test requires 3 snapshots, where the expected failure asked for at most 2 | That limit was never met or enforced. The job now meets every attempt instead of one, so the test shows what K290 is about, that a copy is saved | Accepted |
+
+## At least as strict
+
+| Change | Reasons |
+|---|---|
+| 13 schedules and 7 fault cases moved to the simulation | Same durations, overrides, figures and assertions; the files are identical. Four also run on real processes with longer timeouts, and keep the original ones in the simulation |
+| `test/lostmember` | Step for step |
+| The outbox's archive, lister and halt tests | `cold_start_test.go` has each other combination of mounts, and also requires that the right disks resume |
+| The coordinators' resumption | The rising floor is replaced by `RequiredGeneration`, which is asserted |
+| The rolling upgrade | Starts at `1f8b8a7`, and adds its libraries, a downgrade and a cold start. The adapter that stayed on the old release is withdrawn, and the test requires that it blocks the raise |
+| `checkColdStart` starts the gateways last | The test was new, and wrong: P4 requires the errors that it got. `test/recordcheck` restarts clusters beside running gateways |
+| Pipes | Each earlier input must still commit nothing. A killed exporter was an expected failure, and is now required |
+| Capture's slots, failover and partition filters | A refusal became right data and an untouched other slot. A list of hosts must be refused. The harness's maximal `max_source_lag` is the old behavior |
+| The audit's checker | Two more rules for chunks. `HISTORY_MISMATCH` passes only while a whole set has wrong disks. `schema_generation` is ignored like `term`, and `test/recordcheck` decodes rows by it. A read by key does use the graph store |
+| The audit's one-off appends write no unique key or note | Their order was undecidable. The [record check](record-check.md) met the same false violations independently. Streams still write both |
+| The benchmark's checker | A range of generations is no longer tried across epochs, which accepts less. An empty set of models is no longer taken for an unknown one |
+| The Raft simulation | Existing seeds draw the same faults. Only the new test with skipped members uses the pre-vote |
+| `wall_clock_test.go` | Excludes exactly one type name |
+| The hand-over and link tests | The cases are in `TestSelectLeader` and in the moved test |
