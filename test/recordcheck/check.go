@@ -394,8 +394,11 @@ func (c *checker) checkFailure(r read) {
 		c.require(checkSourceError, isUsed && r.request.MaxStaleness == nil, "%v", r)
 		if r.isDefault() {
 			published := c.findLatest(c.publications, r.Sent, r.Received)
-			age := r.Received - c.getSourcePosition(failure.Metadata["stream"], published)
-			c.require(checkSourceLags, age >= maxSourceLag/2, "%v, but the source is only %v behind", r, age)
+			position := c.getSourcePosition(failure.Metadata["stream"], published)
+			age := r.Received - position
+			// The lag is unknown before the first marker.
+			isLagging := position == 0 || age >= maxSourceLag/2
+			c.require(checkSourceLags, isLagging, "%v, but the source is only %v behind", r, age)
 		}
 	case "STORE_UNAVAILABLE", "STORE_LAGGING":
 		isUsed := map[string]bool{
