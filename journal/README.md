@@ -122,8 +122,9 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Checking every answer at full rate](benchmark-checker.md)
 - [Fault injection inside the process](fault-injection.md)
 - [Fault schedules, and what they found](fault-schedules.md)
-- [A record check of `b6b4f0a`](record-check.md)
+- [Record checks](record-check.md)
 - [Promises of the parts that are new since a358601](promises-of-new-parts.md)
-- [Adapted reproductions, and a check of changed tests](adapted-reproductions.md)
+- [Adapted reproductions](adapted-reproductions.md)
+- [A check of the replaced tests](replaced-tests.md)
 - [Bugs of other systems, as tests](bugs-of-other-systems.md)
 - [Leads that did not become bugs](leads.md)

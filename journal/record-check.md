@@ -1,4 +1,94 @@
-# A record check of `b6b4f0a`
+# Record checks
+
+`scripts/check-records` runs six clusters of real processes under faults for three minutes: two with `test/audit`, and four with `test/recordcheck`.
+An independent tester (a model) wrote the second, because the audit has one history, no invalid items or dropped columns, and one source that writes all data.
+It rolls back every disk and the backup location, undoes refused rollbacks, and unmounts or loses the location. It derives ancestry from the times of those faults,
+and not from the cluster's lineage. Other work shared the machine, at a load average of 30 to 150 on 32 CPUs.
+
+Not covered: capture and the `postgres` engine, upgrades, the fence of a skipped member, declared edge types and labels, and `restore --keep-later-writes`.
+
+| Run | Violations | Finding |
+|---|---|---|
+| Trial, `f502836`, three clusters | 16 reads understated `staleness` | A wrong answer: [K660](bugs/bug-K660-freshness-outlives-a-rollback.md). Fixed |
+| | 1 `HISTORY_MISMATCH` for a valid token | [K661](bugs/bug-K661-valid-token-called-discarded.md), whose record led to [K662](bugs/bug-K662-discarded-source-marker.md) |
+| | The audit's scan of a restored cluster failed | The recorder left a restored source without a producer. Fixed |
+| | 1 of 14 planted errors was missed, in both runs | The corruption was never applied. Fixed |
+| First, `24998f4`, seeds 101 to 106 | 51 more of K661 | Its first fix was incomplete. Fixed |
+| | 13 of the audit's P2, also counted under keys and predicates | In both generations that the examples name, a write without a receipt shared a unique key with another, so their order is unknown. The recorder is fixed |
+| Last, `cd44eb6`, seeds 201 to 206 | 90 `SOURCE_LAGGING` without a lag | All before the stream's first marker, as documented. The new check was wrong; corrected, it finds none in the same records |
+| | Audit seed 201 has no final scan, so its contents were not checked | The Python producer ended at the documented `HISTORY_MISMATCH` of wrong disks. The script now has it in the other audit |
+| Seed 201 again, without Python | None | 286,184 reads under 266 faults; not in the table below |
+
+| Promise and check | First: checks | Violations | Last: checks | Violations |
+|---|--:|--:|--:|--:|
+| P1 refused disks, and a cold start without the marked location, acknowledge nothing | 7379 | 0 | 6481 | 0 |
+| P1 the final scan has each acknowledged write that no undetectable rollback has discarded | 25272 | 0 | 25635 | 0 |
+| P2 a response equals the model at its generation, also in a discarded branch | 233730 | 0 | 244238 | 0 |
+| P3 a default read contains every earlier publication that is not discarded | 152717 | 0 | 158220 | 0 |
+| P3 a discarded token gets no answer from another branch | 41789 | 0 | 43940 | 0 |
+| P3 a read contains the generation of each session token | 125072 | 0 | 130168 | 0 |
+| P4 a store error names a store that the read uses | 2093 | 0 | 1410 | 0 |
+| P4 staleness is within max_staleness | 28500 | 0 | 30407 | 0 |
+| P5 a lease gets its generation, and does not expire early | 52513 | 0 | 55611 | 0 |
+| P6 a transaction has one generation in a branch | 49559 | 0 | 47004 | 0 |
+| P7 a write contains every write that was acknowledged before it and is not discarded | 49331 | 0 | 46794 | 0 |
+| P9 SOURCE_LAGGING names a stream whose data the read uses | 6185 | 0 | 4897 | 0 |
+| P9 a default read gets SOURCE_LAGGING only if the source is at least half its bound behind (timing) |  |  | 3531 | 90 |
+| P9 no answer pairs a write with a source that is older than the bound | 82853 | 0 | 89670 | 0 |
+| P9 staleness covers each source whose data the read uses | 71073 | 0 | 77508 | 0 |
+| audit: P1 | 76166 | 0 | 42283 | 0 |
+| audit: P10 | 24157 | 0 | 14314 | 0 |
+| audit: P2 | 268432 | 13 | 135588 | 0 |
+| audit: P3 | 215377 | 0 | 149494 | 0 |
+| audit: P4 | 22037 | 0 | 20416 | 0 |
+| audit: P5 | 55792 | 0 | 47574 | 0 |
+| audit: P6 | 77534 | 0 | 71723 | 0 |
+| audit: P7 | 73857 | 0 | 40966 | 0 |
+| audit: P8 | 164362 | 0 | 73396 | 0 |
+| audit: P9 | 77354 | 0 | 64753 | 0 |
+| audit: backfill retries | 1321 | 0 | 1234 | 0 |
+| audit: backfills | 8508 | 0 | 4877 | 0 |
+| audit: errors | 70200 | 0 | 66968 | 0 |
+| audit: initial load | 153713 | 0 | 156938 | 0 |
+| audit: keys and entities | 103025 | 13 | 52067 | 0 |
+| audit: named vectors |  |  | 7511 | 0 |
+| audit: own documents |  |  | 9392 | 0 |
+| audit: pages | 18703 | 0 | 9384 | 0 |
+| audit: predicates | 63591 | 1 | 30281 | 0 |
+| audit: recovery | 2 | 0 | 2 | 2 |
+| audit: restore | 14929 | 0 | 10162 | 0 |
+| audit: staged transactions | 3239 | 0 | 2866 | 0 |
+| audit: staleness | 244554 | 0 | 174808 | 0 |
+| audit: streams | 2341 | 0 | 1375 | 0 |
+| audit: walk filters | 67986 | 0 | 30570 | 0 |
+| errors: the reason is documented for the situation | 110435 | 51 | 117578 | 0 |
+| invalid items: INVALID_ITEM names a current mark that the read needs | 21047 | 0 | 21524 | 0 |
+| invalid items: no read that needs a mark is answered | 233730 | 0 | 244238 | 0 |
+| planted: a corrupted record is rejected | 56 | 0 | 56 | 0 |
+| recovery: no process ends by itself, and service resumes after each episode | 4 | 0 | 4 | 0 |
+| schema: a read is refused only for such a group | 16497 | 0 | 18050 | 0 |
+| schema: no read that names a group outside its generation's schema is answered | 233730 | 0 | 244238 | 0 |
+| (acknowledged writes in discarded branches) | 11471 |  | 9002 |  |
+| (audit: faults) | 500 |  | 515 |  |
+| (epochs) | 102 |  | 93 |  |
+| (faults: copy for a rollback) | 21 |  | 17 |  |
+| (faults: cut) | 20 |  | 22 |  |
+| (faults: empty disk) | 10 |  | 9 |  |
+| (faults: end of the refusal) | 26 |  | 27 |  |
+| (faults: kill) | 18 |  | 25 |  |
+| (faults: lost backup location) | 4 |  | 3 |  |
+| (faults: old disks except the archive) | 6 |  | 4 |  |
+| (faults: old disks except the coordinators) | 7 |  | 5 |  |
+| (faults: old disks except the replicas) | 4 |  | 9 |  |
+| (faults: one-way cut) | 8 |  | 21 |  |
+| (faults: pause) | 19 |  | 19 |  |
+| (faults: refusal expected) | 26 |  | 27 |  |
+| (faults: restart of a majority) | 21 |  | 12 |  |
+| (faults: restart of the cluster) | 102 |  | 97 |  |
+| (faults: undetectable rollback) | 21 |  | 17 |  |
+| (faults: unmounted backup location) | 5 |  | 6 |  |
+
+## A record check of `b6b4f0a`
 
 Independent testers (models) wrote the checker. It recorded clients' calls in ten configurations, and in an idle cluster, for 380 s under overlapping faults: TLS, overload, network cuts, slow links, kills, lost members, shard moves, damaged disks,
 empty or old disks on a majority, crashes of PostgreSQL, and restores. Other work shared the machine, at a load average of about 100 on 32 CPUs. It found no violation. Later commits revert that one (K457), and otherwise change only capture's host names, tests and documents.

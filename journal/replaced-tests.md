@@ -48,3 +48,6 @@ tests of terms, of schema caching and of capture's server selection, and those i
 | The Raft simulation | Existing seeds draw the same faults. Only the new test with skipped members uses the pre-vote |
 | `wall_clock_test.go` | Excludes exactly one type name |
 | The hand-over and link tests | The cases are in `TestSelectLeader` and in the moved test |
+| The audit's checker accepts `REVERSE_EDGES_INCOMPLETE` and `BACKFILL_CONFLICT` | Only before the type was first answered, and only for a backfill of reverse edges |
+| The random schedule's wrong disks; the watchdog's 2 minutes of CPU time | It adds cold starts and a survivor that is behind. `TestMissingMountOnAMajority` keeps the former case. The watchdog detects only hangs |
+| `TestVerdictAndWriteSetOutlastRestartsAndTheOutbox` first waits for an answer and for the bound | Its first wait could end before the first marker, when there is no verdict to keep. Its assertions are unchanged |
