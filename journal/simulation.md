@@ -106,3 +106,15 @@ At `3e98c9f`, 193 seeds above 48 were run before time ran out. 191 passed. Those
 | Seeds 98 and 203 did not replay | **Open.** The cause is unknown. All four runs passed |
 
 No sweep found a lost write or a wrong answer.
+
+## A sweep of `5577c45`
+
+`scripts/simulate -j 32 -r -s 49-448`, beside a run of CI: 400 seeds ended, 5 failed, and 7 of those that passed took another course the second time (85, 203, 219, 225, 302, 315, 352), for an unknown cause.
+No checked history had a lost write or a wrong answer. The contents of seeds 286 and 361 were not checked.
+
+| Seed | Failure | State |
+|---|---|---|
+| 55 | `HISTORY_MISMATCH` from set 1 about set 0's old disks, outside the time that the checker allows | Open; it looks like seed 156 (K601) |
+| 286 | `lockTermForChunk` never waits | By reading: at exactly `orderDeadline`, `After` is false and the timer fires at once, which only a simulated clock sustains. Not fixed |
+| 361 | Set 1 still answered that it has old disks, and publication had not recovered after 2 minutes | Open (K602), not examined |
+| 379 | A backfill chunk got `STREAM_NOT_FOUND` for its live stream 2 s into the run | Probably the workload names the stream before it has opened it. Not examined |
