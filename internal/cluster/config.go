@@ -63,6 +63,9 @@ type Config struct {
 	// process memory. Turn it on only for test clusters. See journal/fault-injection.md.
 	FaultInjection bool `yaml:"fault_injection,omitempty"`
 
+	// PreferredSite is where the leaders are while its members are fit. Without it they are nearest to a majority.
+	PreferredSite string `yaml:"preferred_site,omitempty"`
+
 	LeaseTTL    time.Duration `yaml:"lease_ttl"`
 	GrantWindow time.Duration `yaml:"grant_window"`
 	Margin      time.Duration `yaml:"margin"`
@@ -132,6 +135,8 @@ type Store struct {
 // Node describes one process.
 type Node struct {
 	Name string `yaml:"name"`
+	// Site is the node's data centre. Either every node of a Config has one, or none.
+	Site string `yaml:"site,omitempty"`
 	// Shards are the shards that a store host holds when it first starts, ascending. It is not nil for a store host
 	// of a loaded Config. It is empty for a host that waits for shards to be moved to it.
 	Shards ShardList `yaml:"shards,omitempty,flow"`

@@ -23,6 +23,9 @@ type Shape struct {
 	FeatureShardsPerHost  int `yaml:"feature_shards_per_host" json:"feature_shards_per_host"`
 	GraphShardsPerHost    int `yaml:"graph_shards_per_host" json:"graph_shards_per_host"`
 	DocumentShardsPerHost int `yaml:"document_shards_per_host" json:"document_shards_per_host"`
+	// SiteCount distributes the nodes of each role and the replicas of each shard over that many sites. With 0, the
+	// nodes have no site.
+	SiteCount int `yaml:"site_count" json:"site_count,omitempty"`
 }
 
 // DefaultShape is the cluster that `genpin up` starts. Shard counts are fixed, and 12 divide evenly among 1, 2, 3, 4, 6 or
@@ -56,6 +59,9 @@ func Generate(shape Shape, dataDirectory string, assignAddresses func(*Config) e
 	config.addStoreHosts(StoreFeature, shape.FeatureShardCount, shape.FeatureShardsPerHost, shape.ReplicaCount)
 	config.addStoreHosts(StoreGraph, shape.GraphShardCount, shape.GraphShardsPerHost, shape.ReplicaCount)
 	config.addStoreHosts(StoreDocument, shape.DocumentShardCount, shape.DocumentShardsPerHost, shape.ReplicaCount)
+	if shape.SiteCount > 0 {
+		config.assignSites(shape.SiteCount)
+	}
 	err := assignAddresses(config)
 	if err == nil {
 		err = config.complete(".")

@@ -24,7 +24,7 @@ func (c *Config) NewMembership() (members membership.Cluster, err error) {
 func newInitialView(nodes []*Node) (membership.View, error) {
 	var members []membership.Member
 	for _, node := range nodes {
-		members = append(members, membership.Member{Name: node.Name, Address: node.Address})
+		members = append(members, membership.Member{Name: node.Name, Address: node.Address, Site: node.Site})
 	}
 	return membership.NewInitialView(members)
 }

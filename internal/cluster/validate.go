@@ -102,6 +102,7 @@ func (c *Config) validate() error {
 		checkPositive("outbox.backfill_events_per_second", c.Outbox.BackfillEventsPerSecond),
 		c.validateGroups(),
 		c.validateNodes(),
+		c.validateSites(),
 	}
 	for _, kind := range StoreKinds {
 		errs = append(errs, c.validateStore(kind))
