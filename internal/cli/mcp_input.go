@@ -33,6 +33,7 @@ type toolInput struct {
 	Search    string    `json:"search,omitempty"`
 	Where     string    `json:"where,omitempty"`
 	K         uint32    `json:"k,omitempty"`
+	Exact     bool      `json:"exact,omitempty"`
 
 	DocumentIDs  []string `json:"document_ids,omitempty"`
 	OwnDocuments bool     `json:"own_documents,omitempty"`
@@ -57,6 +58,7 @@ var inputDescriptions = map[string]string{
 	"search":        "Finds the documents that are closest in meaning to this text.",
 	"where":         "Predicate that the documents of the search must match.",
 	"k":             fmt.Sprintf("The number of documents to find. %d by default.", defaultToolDocumentCount),
+	"exact":         "Compare the search with every document. Slower, and rarely needed.",
 	"document_ids":  "Instead of search: fetches these documents.",
 	"own_documents": "Include the documents that belong to the entity alone, such as summaries of conversations.",
 }
@@ -76,6 +78,8 @@ func (input toolInput) convertToFlags() (*readFlags, error) {
 		return nil, errors.New("groups, walk, page_token and own_documents need id or key")
 	case input.Search == "" && input.Where != "":
 		return nil, errors.New("where needs search")
+	case input.Search == "" && input.Exact:
+		return nil, errors.New("exact needs search")
 	case input.Search != "" && len(input.DocumentIDs) > 0:
 		return nil, errors.New("expected only one of search and document_ids")
 	case input.OwnDocuments && !hasDocuments:
@@ -113,6 +117,7 @@ func (input toolInput) convertToFlags() (*readFlags, error) {
 	}
 	if input.Search != "" {
 		flags.documents.K = cmp.Or(input.K, defaultToolDocumentCount)
+		flags.documents.Exact = input.Exact
 	}
 	return flags, nil
 }

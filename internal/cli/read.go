@@ -103,6 +103,7 @@ func newReadCommand() *cobra.Command {
 	flags.StringArrayVar(&options.walkFilters, "filter-from-walk", nil, "NAME=HOP:PROPERTY: allow the values of that property of the nodes at that hop")
 	options.predicates.addFlags(flags)
 	options.entities.addFlags(flags)
+	flags.BoolVar(&options.documents.Exact, "exact", false, "search exactly, although the vector has a recall in the schema")
 	flags.BoolVar(&options.documents.OmitText, "omit-text", false, "read documents without their text")
 	flags.StringVar(&options.sessionToken, "session", "", "read at least the generation of this session token")
 	flags.StringVar(&options.leaseToken, "lease", "", "read exactly the generation of this lease token")

@@ -25,6 +25,7 @@ func newSchemaCommand() *cobra.Command {
 		}
 		return printResult(invocation.command, schema, writeSchema)
 	})
+	command.AddCommand(newSetRecallCommand())
 	command.AddCommand(newClientCommand(&cobra.Command{
 		Use:   "extend FILE",
 		Short: "Add the groups, columns, vectors, edge types and labels of a JSON file (\"-\" for standard input)",
@@ -83,11 +84,23 @@ func newDropVectorCommand() *cobra.Command {
 }
 
 // formatVector describes a vector, which is dropped unless endGeneration is 0.
-func formatVector(dimension uint32, metric genpinv1.Metric, endGeneration uint64) string {
-	if endGeneration != 0 {
-		return fmt.Sprint("dropped at generation ", endGeneration)
+// vectorSettings is a DocumentSchema or a VectorSchema.
+type vectorSettings interface {
+	GetDimension() uint32
+	GetMetric() genpinv1.Metric
+	GetRecall() float64
+	GetEndGeneration() uint64
+}
+
+func formatVector(vector vectorSettings) string {
+	if vector.GetEndGeneration() != 0 {
+		return fmt.Sprint("dropped at generation ", vector.GetEndGeneration())
 	}
-	return fmt.Sprintf("%d dimensions, %s", dimension, formatEnum(metric, "METRIC_"))
+	text := fmt.Sprintf("%d dimensions, %s", vector.GetDimension(), formatEnum(vector.GetMetric(), "METRIC_"))
+	if vector.GetRecall() != 0 {
+		text += fmt.Sprint(", recall ", vector.GetRecall())
+	}
+	return text
 }
 
 func dropFromSchema(invocation *invocation, request *genpinv1.DropFromSchemaRequest) error {
@@ -103,10 +116,10 @@ func dropFromSchema(invocation *invocation, request *genpinv1.DropFromSchemaRequ
 func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
 	fmt.Fprintf(writer, "version\t%d\n", schema.Version)
 	if documents := schema.Documents; documents != nil {
-		fmt.Fprintf(writer, "documents\t%s\n", formatVector(documents.Dimension, documents.Metric, documents.EndGeneration))
+		fmt.Fprintf(writer, "documents\t%s\n", formatVector(documents))
 	}
 	for _, vector := range schema.Vectors {
-		fmt.Fprintf(writer, "vector %s\t%s\n", quoteIfUnsafe(vector.Name), formatVector(vector.Dimension, vector.Metric, vector.EndGeneration))
+		fmt.Fprintf(writer, "vector %s\t%s\n", quoteIfUnsafe(vector.Name), formatVector(vector))
 	}
 	var rows []string
 	for _, group := range schema.FeatureGroups {

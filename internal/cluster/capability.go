@@ -15,12 +15,14 @@ const (
 	CapabilityDocumentProperties     Capability = "document_properties"
 	CapabilityNamedVectors           Capability = "named_vectors"
 	CapabilityOwnDocuments           Capability = "own_documents"
+	// CapabilityApproximateSearch is not available to adapters: every replica must rank with the same code.
+	CapabilityApproximateSearch Capability = "approximate_search"
 )
 
 // Capabilities lists every capability.
 var Capabilities = []Capability{
 	CapabilityInvalidItems, CapabilityDocumentsWithoutVector, CapabilityDocumentProperties,
-	CapabilityNamedVectors, CapabilityOwnDocuments,
+	CapabilityNamedVectors, CapabilityOwnDocuments, CapabilityApproximateSearch,
 }
 
 func validateMissingCapabilities(kind StoreKind, missing []Capability) error {

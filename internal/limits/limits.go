@@ -18,6 +18,7 @@ const (
 	MaxLabelsPerDocument = 1024
 
 	MaxNamedVectors = 8 // that are not dropped
+	MinRecall       = 0.5
 
 	MaxDocumentPropertyValues = 1024 // properties and their elements, all of which are indexed
 	MaxDocumentPropertyBytes  = 1000 // one indexed string

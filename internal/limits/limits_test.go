@@ -20,7 +20,7 @@ import (
 )
 
 var (
-	quantityPattern = regexp.MustCompile(`(\d[\d,]*(?:e\d+)?) ?(KiB|MiB|GiB|millisecond|second|minute|hour|day)?`)
+	quantityPattern = regexp.MustCompile(`(\d[\d,]*(?:\.\d+)?(?:e\d+)?) ?(KiB|MiB|GiB|millisecond|second|minute|hour|day)?`)
 	factorsByUnit   = map[string]float64{
 		"": 1, "KiB": 1 << 10, "MiB": 1 << 20, "GiB": 1 << 30,
 		"millisecond": float64(time.Millisecond),

@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/archiver"
 	"github.com/bilmora/genpin/internal/outbox/backfill"
+	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outbox/upgrade"
@@ -59,6 +60,9 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 
 // ExtendSchema implements OutboxService.
 func (s *controlService) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
+	if err := ingest.CheckSchemaSupport(addition, s.node.Config.Stores.Document.MissingCapabilities); err != nil {
+		return nil, err
+	}
 	result, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, addition, func() (*genpinv1.Schema, error) {
 		head, err := s.groups.sequencer.CommitCommand(ctx, func(draft *sequencer.Draft) error { return draft.ExtendSchema(addition) })
 		if err != nil {

@@ -62,6 +62,9 @@ func CheckFormat(addition *genpinv1.Schema, formatVersion uint32) error {
 	if len(addition.GetVectors()) > 0 {
 		return format.Require(formatVersion, format.V4, "adding named vectors")
 	}
+	if field := FindRecallField(addition); field != "" {
+		return format.Require(formatVersion, format.V4, field)
+	}
 	return nil
 }
 

@@ -47,6 +47,7 @@ func Stamp(previous, changed *genpinv1.Schema, generation uint64) {
 	for _, vector := range changed.Vectors[len(previous.GetVectors()):] {
 		vector.FirstGeneration = generation
 	}
+	stampRecalls(changed, generation)
 	for _, edgeType := range changed.EdgeTypes[len(previous.GetEdgeTypes()):] {
 		edgeType.FirstGeneration = generation
 	}
@@ -90,8 +91,12 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 	if projected.Documents.GetEndGeneration() > generation {
 		projected.Documents.EndGeneration = 0
 	}
+	if documents := projected.Documents; documents != nil {
+		documents.Recall, documents.RecallChanges = projectRecall(documents.RecallChanges, generation)
+	}
 	projected.Vectors = removeLater(projected.Vectors, generation)
 	for _, vector := range projected.Vectors {
+		vector.Recall, vector.RecallChanges = projectRecall(vector.RecallChanges, generation)
 		if vector.EndGeneration > generation {
 			vector.EndGeneration = 0
 		}

@@ -28,6 +28,7 @@ func newDefaultVector(documents *genpinv1.DocumentSchema) *Vector {
 	return &Vector{
 		Dimension: documents.Dimension, Metric: documents.Metric,
 		FirstGeneration: documents.FirstGeneration, EndGeneration: documents.EndGeneration,
+		Recall: documents.Recall, RecallChanges: documents.RecallChanges,
 	}
 }
 
@@ -99,6 +100,8 @@ func extendVectors(schema, addition *genpinv1.Schema) *apierror.Error {
 			return err.WithFieldPrefix("documents.")
 		}
 		schema.Documents = cmp.Or(schema.Documents, &genpinv1.DocumentSchema{Dimension: documents.Dimension, Metric: documents.Metric})
+		schema.Documents.Recall, schema.Documents.RecallChanges = changeRecall(
+			newDefaultVector(schema.Documents), newDefaultVector(documents))
 	}
 	activeCount := len(slices.DeleteFunc(slices.Clone(schema.Vectors), func(vector *Vector) bool { return vector.EndGeneration != 0 }))
 	for position, added := range addition.GetVectors() {
@@ -112,12 +115,14 @@ func extendVectors(schema, addition *genpinv1.Schema) *apierror.Error {
 		if err != nil {
 			return err.WithFieldPrefix(fmt.Sprintf("vectors[%d].", position))
 		}
-		if vectorByName[added.Name] != nil {
-			continue
+		current := vectorByName[added.Name]
+		if current == nil {
+			current = &Vector{Name: added.Name, Dimension: added.Dimension, Metric: added.Metric}
+			vectorByName[added.Name] = current
+			schema.Vectors = append(schema.Vectors, current)
+			activeCount++
 		}
-		vectorByName[added.Name] = &Vector{Name: added.Name, Dimension: added.Dimension, Metric: added.Metric}
-		schema.Vectors = append(schema.Vectors, vectorByName[added.Name])
-		activeCount++
+		current.Recall, current.RecallChanges = changeRecall(current, added)
 		if activeCount > limits.MaxNamedVectors {
 			return apierror.NewLimitExceeded("vectors", activeCount, limits.MaxNamedVectors, "vectors that are not dropped")
 		}
@@ -132,6 +137,8 @@ func checkAddedVector(current, added *Vector) *apierror.Error {
 		return apierror.NewInvalidField("dimension", added.Dimension, "expected 1 to %d", limits.MaxVectorDimension)
 	case added.Metric != genpinv1.Metric_METRIC_COSINE && added.Metric != genpinv1.Metric_METRIC_INNER_PRODUCT:
 		return apierror.NewInvalidField("metric", added.Metric, "expected METRIC_COSINE or METRIC_INNER_PRODUCT")
+	case checkRecall(added.Recall) != nil:
+		return checkRecall(added.Recall)
 	case current == nil:
 		return nil
 	case current.EndGeneration != 0 && added.Name == "":

@@ -64,6 +64,7 @@ const (
 	SearchPrefersLabels         = 8
 	SearchPredicate             = 9
 	SearchVectorName            = 10
+	SearchExact                 = 11
 
 	LabelSetLabels       = 1
 	LabelSetName         = 2

@@ -74,7 +74,8 @@ type ClusterStatus struct {
 	// Node name to error message.
 	UnreachableNodes map[string]string `protobuf:"bytes,4,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// One element for the coordinators, and one for each outbox set.
-	Redundancy    []*Redundancy `protobuf:"bytes,5,rep,name=redundancy,proto3" json:"redundancy,omitempty"`
+	Redundancy    []*Redundancy  `protobuf:"bytes,5,rep,name=redundancy,proto3" json:"redundancy,omitempty"`
+	Indexes       []*IndexStatus `protobuf:"bytes,12,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -140,6 +141,13 @@ func (x *ClusterStatus) GetUnreachableNodes() map[string]string {
 func (x *ClusterStatus) GetRedundancy() []*Redundancy {
 	if x != nil {
 		return x.Redundancy
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetIndexes() []*IndexStatus {
+	if x != nil {
+		return x.Indexes
 	}
 	return nil
 }
@@ -220,9 +228,9 @@ var File_genpin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"J\n" +
+	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x15genpin/v1/index.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"J\n" +
 	"\x10GetStatusRequest\x126\n" +
-	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\x85\x03\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xb7\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12@\n" +
@@ -231,7 +239,8 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\x11unreachable_nodes\x18\x04 \x03(\v2..genpin.v1.ClusterStatus.UnreachableNodesEntryR\x10unreachableNodes\x125\n" +
 	"\n" +
 	"redundancy\x18\x05 \x03(\v2\x15.genpin.v1.RedundancyR\n" +
-	"redundancy\x1aC\n" +
+	"redundancy\x120\n" +
+	"\aindexes\x18\f \x03(\v2\x16.genpin.v1.IndexStatusR\aindexes\x1aC\n" +
 	"\x15UnreachableNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x01\n" +
@@ -269,33 +278,35 @@ var file_genpin_v1_admin_proto_goTypes = []any{
 	nil,                           // 3: genpin.v1.ClusterStatus.UnreachableNodesEntry
 	(*CoordinatorStatus)(nil),     // 4: genpin.v1.CoordinatorStatus
 	(*OutboxStatus)(nil),          // 5: genpin.v1.OutboxStatus
-	(*Schema)(nil),                // 6: genpin.v1.Schema
-	(*DropFromSchemaRequest)(nil), // 7: genpin.v1.DropFromSchemaRequest
-	(*OpenClusterRequest)(nil),    // 8: genpin.v1.OpenClusterRequest
-	(*MoveShardsRequest)(nil),     // 9: genpin.v1.MoveShardsRequest
-	(*OpenClusterResponse)(nil),   // 10: genpin.v1.OpenClusterResponse
-	(*MoveShardsResponse)(nil),    // 11: genpin.v1.MoveShardsResponse
+	(*IndexStatus)(nil),           // 6: genpin.v1.IndexStatus
+	(*Schema)(nil),                // 7: genpin.v1.Schema
+	(*DropFromSchemaRequest)(nil), // 8: genpin.v1.DropFromSchemaRequest
+	(*OpenClusterRequest)(nil),    // 9: genpin.v1.OpenClusterRequest
+	(*MoveShardsRequest)(nil),     // 10: genpin.v1.MoveShardsRequest
+	(*OpenClusterResponse)(nil),   // 11: genpin.v1.OpenClusterResponse
+	(*MoveShardsResponse)(nil),    // 12: genpin.v1.MoveShardsResponse
 }
 var file_genpin_v1_admin_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
 	5,  // 1: genpin.v1.ClusterStatus.outbox_nodes:type_name -> genpin.v1.OutboxStatus
 	3,  // 2: genpin.v1.ClusterStatus.unreachable_nodes:type_name -> genpin.v1.ClusterStatus.UnreachableNodesEntry
 	2,  // 3: genpin.v1.ClusterStatus.redundancy:type_name -> genpin.v1.Redundancy
-	6,  // 4: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
-	7,  // 5: genpin.v1.AdminService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
-	8,  // 6: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	0,  // 7: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
-	9,  // 8: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
-	6,  // 9: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
-	6,  // 10: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
-	10, // 11: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	1,  // 12: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
-	11, // 13: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
-	9,  // [9:14] is the sub-list for method output_type
-	4,  // [4:9] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	6,  // 4: genpin.v1.ClusterStatus.indexes:type_name -> genpin.v1.IndexStatus
+	7,  // 5: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
+	8,  // 6: genpin.v1.AdminService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
+	9,  // 7: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	0,  // 8: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
+	10, // 9: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
+	7,  // 10: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
+	7,  // 11: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
+	11, // 12: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	1,  // 13: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
+	12, // 14: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_admin_proto_init() }
@@ -305,6 +316,7 @@ func file_genpin_v1_admin_proto_init() {
 	}
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_coordinator_proto_init()
+	file_genpin_v1_index_proto_init()
 	file_genpin_v1_outbox_proto_init()
 	file_genpin_v1_placement_proto_init()
 	type x struct{}

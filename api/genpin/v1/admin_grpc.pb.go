@@ -33,7 +33,7 @@ const (
 // AdminService is served by every gateway.
 type AdminServiceClient interface {
 	// ExtendSchema adds what the schema lacks, and returns the result.
-	// Repeating a call changes nothing; changing a type, dimension or metric is refused.
+	// Repeating a call changes nothing; changing a type, dimension or metric is refused. A recall can be changed.
 	ExtendSchema(ctx context.Context, in *Schema, opts ...grpc.CallOption) (*Schema, error)
 	// DropFromSchema hides groups, columns and vectors from the reads of all later generations, and returns the result.
 	// Repeating a call changes nothing.
@@ -111,7 +111,7 @@ func (c *adminServiceClient) MoveShards(ctx context.Context, in *MoveShardsReque
 // AdminService is served by every gateway.
 type AdminServiceServer interface {
 	// ExtendSchema adds what the schema lacks, and returns the result.
-	// Repeating a call changes nothing; changing a type, dimension or metric is refused.
+	// Repeating a call changes nothing; changing a type, dimension or metric is refused. A recall can be changed.
 	ExtendSchema(context.Context, *Schema) (*Schema, error)
 	// DropFromSchema hides groups, columns and vectors from the reads of all later generations, and returns the result.
 	// Repeating a call changes nothing.

@@ -851,6 +851,9 @@ type DocumentSchema struct {
 	FirstGeneration uint64                 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
 	// The generation that dropped the default vector, or 0. The documents stay.
 	EndGeneration uint64 `protobuf:"varint,4,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	// As in VectorSchema.
+	Recall        float64         `protobuf:"fixed64,5,opt,name=recall,proto3" json:"recall,omitempty"`
+	RecallChanges []*RecallChange `protobuf:"bytes,6,rep,name=recall_changes,json=recallChanges,proto3" json:"recall_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -913,6 +916,20 @@ func (x *DocumentSchema) GetEndGeneration() uint64 {
 	return 0
 }
 
+func (x *DocumentSchema) GetRecall() float64 {
+	if x != nil {
+		return x.Recall
+	}
+	return 0
+}
+
+func (x *DocumentSchema) GetRecallChanges() []*RecallChange {
+	if x != nil {
+		return x.RecallChanges
+	}
+	return nil
+}
+
 type VectorSchema struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -921,6 +938,11 @@ type VectorSchema struct {
 	FirstGeneration uint64                 `protobuf:"varint,4,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
 	// The generation that dropped the vector, or 0.
 	EndGeneration uint64 `protobuf:"varint,5,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	// Below 1: searches may be approximate, and return on average at least this share of the exact top k. 1 makes them
+	// exact again. 0 keeps the setting, which is exact search at first.
+	Recall float64 `protobuf:"fixed64,6,opt,name=recall,proto3" json:"recall,omitempty"`
+	// Every value that recall has had. A request cannot set it.
+	RecallChanges []*RecallChange `protobuf:"bytes,7,rep,name=recall_changes,json=recallChanges,proto3" json:"recall_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -990,6 +1012,72 @@ func (x *VectorSchema) GetEndGeneration() uint64 {
 	return 0
 }
 
+func (x *VectorSchema) GetRecall() float64 {
+	if x != nil {
+		return x.Recall
+	}
+	return 0
+}
+
+func (x *VectorSchema) GetRecallChanges() []*RecallChange {
+	if x != nil {
+		return x.RecallChanges
+	}
+	return nil
+}
+
+type RecallChange struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Recall          float64                `protobuf:"fixed64,1,opt,name=recall,proto3" json:"recall,omitempty"`
+	FirstGeneration uint64                 `protobuf:"varint,2,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RecallChange) Reset() {
+	*x = RecallChange{}
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallChange) ProtoMessage() {}
+
+func (x *RecallChange) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallChange.ProtoReflect.Descriptor instead.
+func (*RecallChange) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecallChange) GetRecall() float64 {
+	if x != nil {
+		return x.Recall
+	}
+	return 0
+}
+
+func (x *RecallChange) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
 // DropFromSchemaRequest names what to drop. A dropped name cannot be used again.
 type DropFromSchemaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1003,7 +1091,7 @@ type DropFromSchemaRequest struct {
 
 func (x *DropFromSchemaRequest) Reset() {
 	*x = DropFromSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1103,7 @@ func (x *DropFromSchemaRequest) String() string {
 func (*DropFromSchemaRequest) ProtoMessage() {}
 
 func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1116,7 @@ func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropFromSchemaRequest.ProtoReflect.Descriptor instead.
 func (*DropFromSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DropFromSchemaRequest) GetFeatureGroups() []string {
@@ -1069,7 +1157,7 @@ type ColumnReference struct {
 
 func (x *ColumnReference) Reset() {
 	*x = ColumnReference{}
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1169,7 @@ func (x *ColumnReference) String() string {
 func (*ColumnReference) ProtoMessage() {}
 
 func (x *ColumnReference) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1182,7 @@ func (x *ColumnReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnReference.ProtoReflect.Descriptor instead.
 func (*ColumnReference) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ColumnReference) GetGroup() string {
@@ -1126,7 +1214,7 @@ type GetSchemaRequest struct {
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1138,7 +1226,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1239,7 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetSchemaRequest) GetGeneration() uint64 {
@@ -1186,7 +1274,7 @@ type PublicationBlocker struct {
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1198,7 +1286,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1211,7 +1299,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -1264,7 +1352,7 @@ type WriteSet struct {
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1364,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1377,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -1345,7 +1433,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[16]
+	mi := &file_genpin_v1_common_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1445,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[16]
+	mi := &file_genpin_v1_common_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1458,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1425,7 +1513,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[17]
+	mi := &file_genpin_v1_common_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1437,7 +1525,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[17]
+	mi := &file_genpin_v1_common_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1450,7 +1538,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1519,18 +1607,25 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x15.genpin.v1.ColumnTypeR\x04type\x12)\n" +
 	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x12%\n" +
-	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\xab\x01\n" +
+	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\x83\x02\n" +
 	"\x0eDocumentSchema\x12\x1c\n" +
 	"\tdimension\x18\x01 \x01(\rR\tdimension\x12)\n" +
 	"\x06metric\x18\x02 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\x12)\n" +
 	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x12%\n" +
-	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\xbd\x01\n" +
+	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\x12\x16\n" +
+	"\x06recall\x18\x05 \x01(\x01R\x06recall\x12>\n" +
+	"\x0erecall_changes\x18\x06 \x03(\v2\x17.genpin.v1.RecallChangeR\rrecallChanges\"\x95\x02\n" +
 	"\fVectorSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
 	"\tdimension\x18\x02 \x01(\rR\tdimension\x12)\n" +
 	"\x06metric\x18\x03 \x01(\x0e2\x11.genpin.v1.MetricR\x06metric\x12)\n" +
 	"\x10first_generation\x18\x04 \x01(\x04R\x0ffirstGeneration\x12%\n" +
-	"\x0eend_generation\x18\x05 \x01(\x04R\rendGeneration\"\xb5\x01\n" +
+	"\x0eend_generation\x18\x05 \x01(\x04R\rendGeneration\x12\x16\n" +
+	"\x06recall\x18\x06 \x01(\x01R\x06recall\x12>\n" +
+	"\x0erecall_changes\x18\a \x03(\v2\x17.genpin.v1.RecallChangeR\rrecallChanges\"Q\n" +
+	"\fRecallChange\x12\x16\n" +
+	"\x06recall\x18\x01 \x01(\x01R\x06recall\x12)\n" +
+	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\"\xb5\x01\n" +
 	"\x15DropFromSchemaRequest\x12%\n" +
 	"\x0efeature_groups\x18\x01 \x03(\tR\rfeatureGroups\x124\n" +
 	"\acolumns\x18\x02 \x03(\v2\x1a.genpin.v1.ColumnReferenceR\acolumns\x12\x18\n" +
@@ -1601,7 +1696,7 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                    // 0: genpin.v1.Store
 	(ColumnType)(0),               // 1: genpin.v1.ColumnType
@@ -1617,18 +1712,19 @@ var file_genpin_v1_common_proto_goTypes = []any{
 	(*Column)(nil),                // 11: genpin.v1.Column
 	(*DocumentSchema)(nil),        // 12: genpin.v1.DocumentSchema
 	(*VectorSchema)(nil),          // 13: genpin.v1.VectorSchema
-	(*DropFromSchemaRequest)(nil), // 14: genpin.v1.DropFromSchemaRequest
-	(*ColumnReference)(nil),       // 15: genpin.v1.ColumnReference
-	(*GetSchemaRequest)(nil),      // 16: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil),    // 17: genpin.v1.PublicationBlocker
-	(*WriteSet)(nil),              // 18: genpin.v1.WriteSet
-	(*SourceState)(nil),           // 19: genpin.v1.SourceState
-	(*SourceList)(nil),            // 20: genpin.v1.SourceList
-	nil,                           // 21: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil),   // 22: google.protobuf.Duration
+	(*RecallChange)(nil),          // 14: genpin.v1.RecallChange
+	(*DropFromSchemaRequest)(nil), // 15: genpin.v1.DropFromSchemaRequest
+	(*ColumnReference)(nil),       // 16: genpin.v1.ColumnReference
+	(*GetSchemaRequest)(nil),      // 17: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),    // 18: genpin.v1.PublicationBlocker
+	(*WriteSet)(nil),              // 19: genpin.v1.WriteSet
+	(*SourceState)(nil),           // 20: genpin.v1.SourceState
+	(*SourceList)(nil),            // 21: genpin.v1.SourceList
+	nil,                           // 22: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	21, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	22, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
 	10, // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
 	12, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
 	9,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
@@ -1640,18 +1736,20 @@ var file_genpin_v1_common_proto_depIdxs = []int32{
 	11, // 9: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
 	1,  // 10: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
 	2,  // 11: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	2,  // 12: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
-	15, // 13: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
-	0,  // 14: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	22, // 15: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	18, // 16: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	22, // 17: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	19, // 18: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	14, // 12: genpin.v1.DocumentSchema.recall_changes:type_name -> genpin.v1.RecallChange
+	2,  // 13: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
+	14, // 14: genpin.v1.VectorSchema.recall_changes:type_name -> genpin.v1.RecallChange
+	16, // 15: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
+	0,  // 16: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	23, // 17: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	19, // 18: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	23, // 19: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	20, // 20: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1665,7 +1763,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -789,7 +789,9 @@ type DocumentQuery struct {
 	// Adds the own documents of this entity to the shared ones.
 	OwnerId string `protobuf:"bytes,8,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	// Instead of owner_id. A key or a hop that gives no entity adds no documents, and a hop that gives several is refused.
-	Owner         *EntityReference `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner *EntityReference `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Returns the exact top k, although the vector has a recall in the schema.
+	Exact         bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -885,6 +887,13 @@ func (x *DocumentQuery) GetOwner() *EntityReference {
 		return x.Owner
 	}
 	return nil
+}
+
+func (x *DocumentQuery) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
 }
 
 // LabelFilter matches a document that has the label "name=value" for any of the values.
@@ -2020,7 +2029,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\boperator\x18\x06 \x01(\x0e2\x13.genpin.v1.OperatorR\boperator\x12(\n" +
 	"\x04type\x18\a \x01(\x0e2\x14.genpin.v1.ValueTypeR\x04type\x12\x16\n" +
 	"\x06values\x18\b \x03(\tR\x06values\x124\n" +
-	"\tfrom_walk\x18\t \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"\xb8\x02\n" +
+	"\tfrom_walk\x18\t \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"\xce\x02\n" +
 	"\rDocumentQuery\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\f\n" +
 	"\x01k\x18\x02 \x01(\rR\x01k\x120\n" +
@@ -2031,7 +2040,9 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"vectorName\x12\x10\n" +
 	"\x03ids\x18\a \x03(\tR\x03ids\x12\x19\n" +
 	"\bowner_id\x18\b \x01(\tR\aownerId\x120\n" +
-	"\x05owner\x18\t \x01(\v2\x1a.genpin.v1.EntityReferenceR\x05owner\"o\n" +
+	"\x05owner\x18\t \x01(\v2\x1a.genpin.v1.EntityReferenceR\x05owner\x12\x14\n" +
+	"\x05exact\x18\n" +
+	" \x01(\bR\x05exact\"o\n" +
 	"\vLabelFilter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x124\n" +

@@ -1103,7 +1103,11 @@ type SearchQuery struct {
 	// of its type are ignored.
 	Predicate *Predicate `protobuf:"bytes,9,opt,name=predicate,proto3" json:"predicate,omitempty"`
 	// If not empty: ranks the shared documents whose text has the digest in their StoredVector of this name.
-	VectorName    string `protobuf:"bytes,10,opt,name=vector_name,json=vectorName,proto3" json:"vector_name,omitempty"`
+	VectorName string `protobuf:"bytes,10,opt,name=vector_name,json=vectorName,proto3" json:"vector_name,omitempty"`
+	// Ignores the definition that the IndexManifest of generation has for the vector.
+	Exact bool `protobuf:"varint,11,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Only the index controller sets it.
+	Trial         *SearchTrial `protobuf:"bytes,12,opt,name=trial,proto3" json:"trial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1208,6 +1212,73 @@ func (x *SearchQuery) GetVectorName() string {
 	return ""
 }
 
+func (x *SearchQuery) GetExact() bool {
+	if x != nil {
+		return x.Exact
+	}
+	return false
+}
+
+func (x *SearchQuery) GetTrial() *SearchTrial {
+	if x != nil {
+		return x.Trial
+	}
+	return nil
+}
+
+// SearchTrial ranks with a definition of the generation's IndexManifest, which may be a staged one, at any effort.
+type SearchTrial struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DefinitionId  uint64                 `protobuf:"fixed64,1,opt,name=definition_id,json=definitionId,proto3" json:"definition_id,omitempty"`
+	Effort        uint32                 `protobuf:"varint,2,opt,name=effort,proto3" json:"effort,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchTrial) Reset() {
+	*x = SearchTrial{}
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchTrial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchTrial) ProtoMessage() {}
+
+func (x *SearchTrial) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchTrial.ProtoReflect.Descriptor instead.
+func (*SearchTrial) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *SearchTrial) GetDefinitionId() uint64 {
+	if x != nil {
+		return x.DefinitionId
+	}
+	return 0
+}
+
+func (x *SearchTrial) GetEffort() uint32 {
+	if x != nil {
+		return x.Effort
+	}
+	return 0
+}
+
 type LabelSet struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Labels []string               `protobuf:"bytes,1,rep,name=labels,proto3" json:"labels,omitempty"`
@@ -1221,7 +1292,7 @@ type LabelSet struct {
 
 func (x *LabelSet) Reset() {
 	*x = LabelSet{}
-	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	mi := &file_genpin_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1304,7 @@ func (x *LabelSet) String() string {
 func (*LabelSet) ProtoMessage() {}
 
 func (x *LabelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	mi := &file_genpin_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1317,7 @@ func (x *LabelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSet.ProtoReflect.Descriptor instead.
 func (*LabelSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LabelSet) GetLabels() []string {
@@ -1272,7 +1343,7 @@ func (x *LabelSet) GetWalkProperty() string {
 
 type SearchResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// By descending score, then ascending id.
+	// By descending rank_score, then ascending id.
 	Hits  []*SearchHit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
 	Error *Error       `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// The documents of the query's shards whose value is a mark at the query's generation.
@@ -1289,7 +1360,7 @@ type SearchResult struct {
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[16]
+	mi := &file_genpin_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1301,7 +1372,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[16]
+	mi := &file_genpin_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1314,7 +1385,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SearchResult) GetHits() []*SearchHit {
@@ -1366,14 +1437,16 @@ type SearchHit struct {
 	// That of the document, also in a search of a named vector.
 	WrittenGeneration uint64 `protobuf:"varint,3,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
 	// The encoded StoredDocument, possibly without its vector, if the query asks for it.
-	Value         []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	Value []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	// What an approximate search ranks by. Absent if that is score. The answer is the best k hits of all results by it.
+	RankScore     *float32 `protobuf:"fixed32,5,opt,name=rank_score,json=rankScore,proto3,oneof" json:"rank_score,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchHit) Reset() {
 	*x = SearchHit{}
-	mi := &file_genpin_v1_store_proto_msgTypes[17]
+	mi := &file_genpin_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1385,7 +1458,7 @@ func (x *SearchHit) String() string {
 func (*SearchHit) ProtoMessage() {}
 
 func (x *SearchHit) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[17]
+	mi := &file_genpin_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1398,7 +1471,7 @@ func (x *SearchHit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchHit.ProtoReflect.Descriptor instead.
 func (*SearchHit) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SearchHit) GetId() []byte {
@@ -1429,6 +1502,13 @@ func (x *SearchHit) GetValue() []byte {
 	return nil
 }
 
+func (x *SearchHit) GetRankScore() float32 {
+	if x != nil && x.RankScore != nil {
+		return *x.RankScore
+	}
+	return 0
+}
+
 // StoredDocument is a document's value. Its fields are encoded in the order below, which a replica must keep. Their
 // numbers equal those in Document, so a gateway copies the bytes before the text or the vector into its response.
 type StoredDocument struct {
@@ -1444,7 +1524,7 @@ type StoredDocument struct {
 
 func (x *StoredDocument) Reset() {
 	*x = StoredDocument{}
-	mi := &file_genpin_v1_store_proto_msgTypes[18]
+	mi := &file_genpin_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1536,7 @@ func (x *StoredDocument) String() string {
 func (*StoredDocument) ProtoMessage() {}
 
 func (x *StoredDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[18]
+	mi := &file_genpin_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1549,7 @@ func (x *StoredDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDocument.ProtoReflect.Descriptor instead.
 func (*StoredDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StoredDocument) GetLabels() []string {
@@ -1512,7 +1592,7 @@ type StoredVector struct {
 
 func (x *StoredVector) Reset() {
 	*x = StoredVector{}
-	mi := &file_genpin_v1_store_proto_msgTypes[19]
+	mi := &file_genpin_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1524,7 +1604,7 @@ func (x *StoredVector) String() string {
 func (*StoredVector) ProtoMessage() {}
 
 func (x *StoredVector) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[19]
+	mi := &file_genpin_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1537,7 +1617,7 @@ func (x *StoredVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVector.ProtoReflect.Descriptor instead.
 func (*StoredVector) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredVector) GetTextSha256() []byte {
@@ -1655,7 +1735,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x12scanned_through_id\x18\n" +
 	" \x01(\fR\x10scannedThroughId\x12#\n" +
 	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
-	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xf5\x02\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xb9\x03\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1670,7 +1750,12 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\tpredicate\x18\t \x01(\v2\x14.genpin.v1.PredicateR\tpredicate\x12\x1f\n" +
 	"\vvector_name\x18\n" +
 	" \x01(\tR\n" +
-	"vectorName\"[\n" +
+	"vectorName\x12\x14\n" +
+	"\x05exact\x18\v \x01(\bR\x05exact\x12,\n" +
+	"\x05trial\x18\f \x01(\v2\x16.genpin.v1.SearchTrialR\x05trial\"J\n" +
+	"\vSearchTrial\x12#\n" +
+	"\rdefinition_id\x18\x01 \x01(\x06R\fdefinitionId\x12\x16\n" +
+	"\x06effort\x18\x02 \x01(\rR\x06effort\"[\n" +
 	"\bLabelSet\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -1681,12 +1766,15 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x16invalid_document_count\x18\x03 \x01(\x04R\x14invalidDocumentCount\x122\n" +
 	"\x15has_applied_predicate\x18\x04 \x01(\bR\x13hasAppliedPredicate\x120\n" +
 	"\x14missing_vector_count\x18\x05 \x01(\x04R\x12missingVectorCount\x125\n" +
-	"\x17has_applied_vector_name\x18\x06 \x01(\bR\x14hasAppliedVectorName\"v\n" +
+	"\x17has_applied_vector_name\x18\x06 \x01(\bR\x14hasAppliedVectorName\"\xa9\x01\n" +
 	"\tSearchHit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x02R\x05score\x12-\n" +
 	"\x12written_generation\x18\x03 \x01(\x04R\x11writtenGeneration\x12\x14\n" +
-	"\x05value\x18\x04 \x01(\fR\x05value\"\x8d\x01\n" +
+	"\x05value\x18\x04 \x01(\fR\x05value\x12\"\n" +
+	"\n" +
+	"rank_score\x18\x05 \x01(\x02H\x00R\trankScore\x88\x01\x01B\r\n" +
+	"\v_rank_score\"\x8d\x01\n" +
 	"\x0eStoredDocument\x12\x16\n" +
 	"\x06labels\x18\x04 \x03(\tR\x06labels\x127\n" +
 	"\n" +
@@ -1716,7 +1804,7 @@ func file_genpin_v1_store_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_store_proto_rawDescData
 }
 
-var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_genpin_v1_store_proto_goTypes = []any{
 	(*ListShardsRequest)(nil),  // 0: genpin.v1.ListShardsRequest
 	(*ListShardsResponse)(nil), // 1: genpin.v1.ListShardsResponse
@@ -1733,52 +1821,54 @@ var file_genpin_v1_store_proto_goTypes = []any{
 	(*HostWalkProgress)(nil),   // 12: genpin.v1.HostWalkProgress
 	(*HostWalkVertex)(nil),     // 13: genpin.v1.HostWalkVertex
 	(*SearchQuery)(nil),        // 14: genpin.v1.SearchQuery
-	(*LabelSet)(nil),           // 15: genpin.v1.LabelSet
-	(*SearchResult)(nil),       // 16: genpin.v1.SearchResult
-	(*SearchHit)(nil),          // 17: genpin.v1.SearchHit
-	(*StoredDocument)(nil),     // 18: genpin.v1.StoredDocument
-	(*StoredVector)(nil),       // 19: genpin.v1.StoredVector
-	(Store)(0),                 // 20: genpin.v1.Store
-	(*Error)(nil),              // 21: genpin.v1.Error
-	(*HopFilter)(nil),          // 22: genpin.v1.HopFilter
-	(*Predicate)(nil),          // 23: genpin.v1.Predicate
-	(*structpb.Struct)(nil),    // 24: google.protobuf.Struct
-	(*GetSchemaRequest)(nil),   // 25: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),             // 26: genpin.v1.Schema
+	(*SearchTrial)(nil),        // 15: genpin.v1.SearchTrial
+	(*LabelSet)(nil),           // 16: genpin.v1.LabelSet
+	(*SearchResult)(nil),       // 17: genpin.v1.SearchResult
+	(*SearchHit)(nil),          // 18: genpin.v1.SearchHit
+	(*StoredDocument)(nil),     // 19: genpin.v1.StoredDocument
+	(*StoredVector)(nil),       // 20: genpin.v1.StoredVector
+	(Store)(0),                 // 21: genpin.v1.Store
+	(*Error)(nil),              // 22: genpin.v1.Error
+	(*HopFilter)(nil),          // 23: genpin.v1.HopFilter
+	(*Predicate)(nil),          // 24: genpin.v1.Predicate
+	(*structpb.Struct)(nil),    // 25: google.protobuf.Struct
+	(*GetSchemaRequest)(nil),   // 26: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),             // 27: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
 	14, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
 	8,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
 	6,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
-	16, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
+	17, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
 	10, // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
-	20, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
+	21, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
 	4,  // 7: genpin.v1.StoreReadResponse.schemas:type_name -> genpin.v1.GenerationSchema
 	7,  // 8: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	21, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	22, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
 	9,  // 10: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	22, // 11: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
-	21, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	23, // 11: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
+	22, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
 	11, // 13: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
 	12, // 14: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
 	13, // 15: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
-	15, // 16: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	23, // 17: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
-	17, // 18: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	21, // 19: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	24, // 20: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
-	2,  // 21: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	25, // 22: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	0,  // 23: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
-	3,  // 24: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	26, // 25: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	1,  // 26: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
-	24, // [24:27] is the sub-list for method output_type
-	21, // [21:24] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	16, // 16: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	24, // 17: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
+	15, // 18: genpin.v1.SearchQuery.trial:type_name -> genpin.v1.SearchTrial
+	18, // 19: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	22, // 20: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	25, // 21: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
+	2,  // 22: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	26, // 23: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	0,  // 24: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
+	3,  // 25: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	27, // 26: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	1,  // 27: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_store_proto_init() }
@@ -1788,13 +1878,14 @@ func file_genpin_v1_store_proto_init() {
 	}
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_read_proto_init()
+	file_genpin_v1_store_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_store_proto_rawDesc), len(file_genpin_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -98,6 +98,9 @@ func (r *Read) startSearch() {
 	if query.VectorName != "" {
 		search = wire.AppendBytes(search, storewire.SearchVectorName, query.VectorName)
 	}
+	if query.Exact {
+		search = wire.AppendVarint(search, storewire.SearchExact, 1)
+	}
 	if r.documents.ownerID != "" {
 		r.startOwnScans(search)
 	}

@@ -69,6 +69,21 @@ func (r Rules) checkDocumentSupport(put *genpinv1.PutDocument) *apierror.Error {
 	return r.requireCapability(store, cluster.CapabilityDocumentsWithoutVector, "put_document.vector", feature)
 }
 
+// CheckSchemaSupport refuses an addition to the schema that needs one of missingCapabilities.
+func CheckSchemaSupport(addition *genpinv1.Schema, missingCapabilities []cluster.Capability) error {
+	field := schema.FindRecallField(addition)
+	if field == "" {
+		return nil
+	}
+	// The sequencer checks the format version.
+	rules := Rules{FormatVersion: format.Current, MissingCapabilities: missingCapabilities}
+	err := rules.requireCapability(genpinv1.Store_STORE_DOCUMENT, cluster.CapabilityApproximateSearch, field, field)
+	if err != nil {
+		return err
+	}
+	return nil
+}
+
 // requireCapability returns an error for field, whose message begins with feature, unless store can hold that.
 func (r Rules) requireCapability(
 	store genpinv1.Store, capability cluster.Capability, field, feature string,

@@ -216,12 +216,34 @@ class Cluster:
         vector = common_pb2.VectorSchema(name=name, dimension=dimension, metric=f"METRIC_{metric.upper()}")
         return (yield from self._send_schema(common_pb2.Schema(vectors=[vector])))
 
+    def set_recall(self, recall: float, vector_name: str) -> Operation[int]:
+        """Set the recall of a vector of the schema and return the schema's version."""
+        if recall == 0:
+            raise new_value_error("recall", recall, "expected 0.5 to 1, where 1 is exact search")
+        method = "/genpin.v1.AdminService/ExtendSchema"
+        # An empty extension returns the newest schema, also during an initial load.
+        current = yield from self._call_gateway(method, common_pb2.Schema(), common_pb2.Schema, self.get_deadline())
+        addition = common_pb2.Schema()
+        if not vector_name and current.HasField("documents"):
+            documents = current.documents
+            addition.documents.CopyFrom(
+                common_pb2.DocumentSchema(dimension=documents.dimension, metric=documents.metric, recall=recall)
+            )
+        for vector in current.vectors:
+            if vector.name == vector_name:
+                addition.vectors.add(name=vector.name, dimension=vector.dimension, metric=vector.metric, recall=recall)
+        if addition.ByteSize() == 0:
+            raise new_value_error("vector_name", vector_name, "the schema has no such vector")
+        return (yield from self._send_schema(addition))
+
     def _send_schema(self, schema: common_pb2.Schema) -> Operation[int]:
         method = "/genpin.v1.AdminService/ExtendSchema"
         extended = yield from self._call_gateway(method, schema, common_pb2.Schema, self.get_deadline())
         # A node of release 1f8b8a7 ignores the fields that it does not know, and records no change_generations.
         new_fields = ("edge_types", "labels", "unique_keys", "reversible_edge_types", "vectors")
         ignored_fields = [] if extended.change_generations else [name for name in new_fields if getattr(schema, name)]
+        if schema.documents.recall and not extended.change_generations:
+            ignored_fields.append("recall")
         if ignored_fields:
             message = f"UPGRADE_INCOMPLETE: the cluster has ignored {', '.join(ignored_fields)}; upgrade every node"
             raise GenpinError(message, "FAILED_PRECONDITION", "UPGRADE_INCOMPLETE")

@@ -67,10 +67,11 @@ class Walk:
 
 @dataclass(frozen=True)
 class Documents:
-    """The exact top k documents that match where and every filter.
+    """The top k documents that match where and every filter.
 
     A filter maps a label name to a value, several values or a FromWalk. vector_name selects a named vector, and
     owner_id adds that entity's own documents. With ids instead of vector, those documents are fetched.
+    The search is exact unless the vector has a recall in the schema and exact is False.
     """
 
     vector: Collection[float] = ()
@@ -81,6 +82,7 @@ class Documents:
     vector_name: str = ""
     owner_id: Entity | None = None
     ids: Collection[ID] | None = None
+    exact: bool = False
 
 
 def build_request(
@@ -157,6 +159,8 @@ def _fill_document_query(query: read_pb2.DocumentQuery, documents: Documents) ->
     elif documents.owner_id is not None:
         query.owner_id = format_owner_id(documents.owner_id)
     query.omit_text = documents.omit_text
+    if documents.exact:
+        query.exact = True
     fill_vector(query.vector, "documents.vector", documents.vector)
     if documents.where is not None:
         query.predicate.CopyFrom(get_message("documents.where", documents.where))

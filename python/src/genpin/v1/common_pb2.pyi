@@ -165,30 +165,46 @@ class Column(_message.Message):
     def __init__(self, name: _Optional[str] = ..., type: _Optional[_Union[ColumnType, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class DocumentSchema(_message.Message):
-    __slots__ = ("dimension", "metric", "first_generation", "end_generation")
+    __slots__ = ("dimension", "metric", "first_generation", "end_generation", "recall", "recall_changes")
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     METRIC_FIELD_NUMBER: _ClassVar[int]
     FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
     END_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    RECALL_FIELD_NUMBER: _ClassVar[int]
+    RECALL_CHANGES_FIELD_NUMBER: _ClassVar[int]
     dimension: int
     metric: Metric
     first_generation: int
     end_generation: int
-    def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
+    recall: float
+    recall_changes: _containers.RepeatedCompositeFieldContainer[RecallChange]
+    def __init__(self, dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ..., recall: _Optional[float] = ..., recall_changes: _Optional[_Iterable[_Union[RecallChange, _Mapping]]] = ...) -> None: ...
 
 class VectorSchema(_message.Message):
-    __slots__ = ("name", "dimension", "metric", "first_generation", "end_generation")
+    __slots__ = ("name", "dimension", "metric", "first_generation", "end_generation", "recall", "recall_changes")
     NAME_FIELD_NUMBER: _ClassVar[int]
     DIMENSION_FIELD_NUMBER: _ClassVar[int]
     METRIC_FIELD_NUMBER: _ClassVar[int]
     FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
     END_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    RECALL_FIELD_NUMBER: _ClassVar[int]
+    RECALL_CHANGES_FIELD_NUMBER: _ClassVar[int]
     name: str
     dimension: int
     metric: Metric
     first_generation: int
     end_generation: int
-    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
+    recall: float
+    recall_changes: _containers.RepeatedCompositeFieldContainer[RecallChange]
+    def __init__(self, name: _Optional[str] = ..., dimension: _Optional[int] = ..., metric: _Optional[_Union[Metric, str]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ..., recall: _Optional[float] = ..., recall_changes: _Optional[_Iterable[_Union[RecallChange, _Mapping]]] = ...) -> None: ...
+
+class RecallChange(_message.Message):
+    __slots__ = ("recall", "first_generation")
+    RECALL_FIELD_NUMBER: _ClassVar[int]
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    recall: float
+    first_generation: int
+    def __init__(self, recall: _Optional[float] = ..., first_generation: _Optional[int] = ...) -> None: ...
 
 class DropFromSchemaRequest(_message.Message):
     __slots__ = ("feature_groups", "columns", "vectors", "default_vector")

@@ -27,7 +27,7 @@ from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb
 from google.protobuf import struct_pb2 as google_dot_protobuf_dot_struct__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x14genpin/v1/read.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xed\x01\n\x11GetContextRequest\x12)\n\x08\x66\x65\x61tures\x18\x01 \x01(\x0b\x32\x17.genpin.v1.FeatureQuery\x12\"\n\x04walk\x18\x02 \x01(\x0b\x32\x14.genpin.v1.WalkQuery\x12+\n\tdocuments\x18\x03 \x01(\x0b\x32\x18.genpin.v1.DocumentQuery\x12\x15\n\rsession_token\x18\x04 \x01(\t\x12\x13\n\x0blease_token\x18\x05 \x01(\t\x12\x30\n\rmax_staleness\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\"o\n\x0c\x46\x65\x61tureQuery\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\x0e\n\x06groups\x18\x02 \x03(\t\x12\x0e\n\x06packed\x18\x03 \x01(\x08\x12,\n\x08\x65ntities\x18\x04 \x03(\x0b\x32\x1a.genpin.v1.EntityReference\"d\n\x0f\x45ntityReference\x12\n\n\x02id\x18\x01 \x01(\t\x12!\n\x03key\x18\x02 \x01(\x0b\x32\x14.genpin.v1.UniqueKey\x12\x15\n\x08walk_hop\x18\x03 \x01(\rH\x00\x88\x01\x01\x42\x0b\n\t_walk_hop\"(\n\tUniqueKey\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t\"Y\n\x0bResolvedKey\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t\x12\x11\n\tentity_id\x18\x03 \x01(\t\x12\x1a\n\x12written_generation\x18\x04 \x01(\x04\"\xc3\x01\n\tWalkQuery\x12\x15\n\rstart_node_id\x18\x01 \x01(\t\x12\x12\n\nedge_types\x18\x02 \x03(\t\x12\x11\n\tpage_size\x18\x03 \x01(\r\x12\x12\n\npage_token\x18\x04 \x01(\t\x12%\n\x07\x66ilters\x18\x05 \x03(\x0b\x32\x14.genpin.v1.HopFilter\x12\'\n\tstart_key\x18\x06 \x01(\x0b\x32\x14.genpin.v1.UniqueKey\x12\x14\n\x0creverse_hops\x18\x07 \x03(\r\"`\n\tHopFilter\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\"\n\x04\x65\x64ge\x18\x02 \x01(\x0b\x32\x14.genpin.v1.Predicate\x12\"\n\x04node\x18\x03 \x01(\x0b\x32\x14.genpin.v1.Predicate\"\xa6\x02\n\tPredicate\x12$\n\x06\x61ll_of\x18\x01 \x03(\x0b\x32\x14.genpin.v1.Predicate\x12$\n\x06\x61ny_of\x18\x02 \x03(\x0b\x32\x14.genpin.v1.Predicate\x12%\n\x07none_of\x18\x03 \x03(\x0b\x32\x14.genpin.v1.Predicate\x12\x10\n\x08property\x18\x04 \x01(\t\x12\r\n\x05label\x18\x05 \x01(\t\x12%\n\x08operator\x18\x06 \x01(\x0e\x32\x13.genpin.v1.Operator\x12\"\n\x04type\x18\x07 \x01(\x0e\x32\x14.genpin.v1.ValueType\x12\x0e\n\x06values\x18\x08 \x03(\t\x12*\n\tfrom_walk\x18\t \x01(\x0b\x32\x17.genpin.v1.WalkProperty\"\xee\x01\n\rDocumentQuery\x12\x0e\n\x06vector\x18\x01 \x03(\x02\x12\t\n\x01k\x18\x02 \x01(\r\x12\'\n\x07\x66ilters\x18\x03 \x03(\x0b\x32\x16.genpin.v1.LabelFilter\x12\x11\n\tomit_text\x18\x04 \x01(\x08\x12\'\n\tpredicate\x18\x05 \x01(\x0b\x32\x14.genpin.v1.Predicate\x12\x13\n\x0bvector_name\x18\x06 \x01(\t\x12\x0b\n\x03ids\x18\x07 \x03(\t\x12\x10\n\x08owner_id\x18\x08 \x01(\t\x12)\n\x05owner\x18\t \x01(\x0b\x32\x1a.genpin.v1.EntityReference\"W\n\x0bLabelFilter\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\t\x12*\n\tfrom_walk\x18\x03 \x01(\x0b\x32\x17.genpin.v1.WalkProperty\"-\n\x0cWalkProperty\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\x10\n\x08property\x18\x02 \x01(\t\"\xe7\x03\n\x12GetContextResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12,\n\tstaleness\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x15\n\rsession_token\x18\x03 \x01(\t\x12\x13\n\x0blease_token\x18\x04 \x01(\t\x12\x31\n\x0elease_duration\x18\x05 \x01(\x0b\x32\x19.google.protobuf.Duration\x12:\n\x13publication_blocker\x18\x06 \x01(\x0b\x32\x1d.genpin.v1.PublicationBlocker\x12)\n\x08\x66\x65\x61tures\x18\x07 \x03(\x0b\x32\x17.genpin.v1.FeatureGroup\x12\x1d\n\x04walk\x18\x08 \x01(\x0b\x32\x0f.genpin.v1.Walk\x12&\n\tdocuments\x18\t \x03(\x0b\x32\x13.genpin.v1.Document\x12\x1e\n\x16invalid_document_count\x18\n \x01(\x04\x12\x1e\n\x16has_applied_predicates\x18\x0b \x01(\x08\x12$\n\x04keys\x18\x0c \x03(\x0b\x32\x16.genpin.v1.ResolvedKey\x12\x1c\n\x14missing_vector_count\x18\x0f \x01(\x04\"\xc5\x01\n\x0c\x46\x65\x61tureGroup\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\'\n\x06values\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x12\n\npacked_row\x18\x04 \x01(\x0c\x12\x12\n\nhistory_id\x18\x05 \x01(\x04\x12\x0c\n\x04term\x18\x06 \x01(\x04\x12\x19\n\x11schema_generation\x18\x07 \x01(\x04\x12\x11\n\tentity_id\x18\x08 \x01(\t\"c\n\x04Walk\x12\x1e\n\x05start\x18\x01 \x01(\x0b\x32\x0f.genpin.v1.Node\x12\"\n\x05steps\x18\x02 \x03(\x0b\x32\x13.genpin.v1.WalkStep\x12\x17\n\x0fnext_page_token\x18\x03 \x01(\t\"\x9e\x01\n\x08WalkStep\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\x11\n\tsource_id\x18\x02 \x01(\t\x12\x30\n\x0f\x65\x64ge_properties\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x1f\n\x17\x65\x64ge_written_generation\x18\x04 \x01(\x04\x12\x1f\n\x06target\x18\x05 \x01(\x0b\x32\x0f.genpin.v1.Node\"i\n\x04Node\x12\n\n\x02id\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\x0c\n\x04type\x18\x03 \x01(\t\x12+\n\nproperties\x18\x04 \x01(\x0b\x32\x17.google.protobuf.Struct\"\x9e\x01\n\x08\x44ocument\x12\n\n\x02id\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\r\n\x05score\x18\x03 \x01(\x02\x12\x0e\n\x06labels\x18\x04 \x03(\t\x12\x0c\n\x04text\x18\x05 \x01(\t\x12+\n\nproperties\x18\x07 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x10\n\x08owner_id\x18\x08 \x01(\t\"B\n\x13\x43ontextRequestBatch\x12+\n\x08requests\x18\x01 \x03(\x0b\x32\x19.genpin.v1.ContextRequest\"t\n\x0e\x43ontextRequest\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\x12-\n\x07request\x18\x03 \x01(\x0b\x32\x1c.genpin.v1.GetContextRequest\x12\x13\n\x0btraceparent\x18\x04 \x01(\t\"?\n\x12\x43ontextResultBatch\x12)\n\x07results\x18\x01 \x03(\x0b\x32\x18.genpin.v1.ContextResult\"m\n\rContextResult\x12\n\n\x02id\x18\x01 \x01(\x04\x12/\n\x08response\x18\x02 \x01(\x0b\x32\x1d.genpin.v1.GetContextResponse\x12\x1f\n\x05\x65rror\x18\x03 \x01(\x0b\x32\x10.genpin.v1.Error\"\x19\n\x17WatchGenerationsRequest\".\n\x18WatchGenerationsResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\"\x15\n\x13GetEndpointsRequest\"T\n\tEndpoints\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\x19\n\x11gateway_addresses\x18\x02 \x03(\t\x12\x18\n\x10outbox_addresses\x18\x03 \x03(\t*\xad\x01\n\x08Operator\x12\x18\n\x14OPERATOR_UNSPECIFIED\x10\x00\x12\x12\n\x0eOPERATOR_EQUAL\x10\x01\x12\x16\n\x12OPERATOR_LESS_THAN\x10\x02\x12\x14\n\x10OPERATOR_AT_MOST\x10\x03\x12\x19\n\x15OPERATOR_GREATER_THAN\x10\x04\x12\x15\n\x11OPERATOR_AT_LEAST\x10\x05\x12\x13\n\x0fOPERATOR_EXISTS\x10\x06*h\n\tValueType\x12\x1a\n\x16VALUE_TYPE_UNSPECIFIED\x10\x00\x12\x13\n\x0fVALUE_TYPE_TEXT\x10\x01\x12\x15\n\x11VALUE_TYPE_NUMBER\x10\x02\x12\x13\n\x0fVALUE_TYPE_TIME\x10\x03\x32\x8f\x03\n\x0bReadService\x12I\n\nGetContext\x12\x1c.genpin.v1.GetContextRequest\x1a\x1d.genpin.v1.GetContextResponse\x12S\n\x0eStreamContexts\x12\x1e.genpin.v1.ContextRequestBatch\x1a\x1d.genpin.v1.ContextResultBatch(\x01\x30\x01\x12]\n\x10WatchGenerations\x12\".genpin.v1.WatchGenerationsRequest\x1a#.genpin.v1.WatchGenerationsResponse0\x01\x12;\n\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12\x44\n\x0cGetEndpoints\x12\x1e.genpin.v1.GetEndpointsRequest\x1a\x14.genpin.v1.EndpointsB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x14genpin/v1/read.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xed\x01\n\x11GetContextRequest\x12)\n\x08\x66\x65\x61tures\x18\x01 \x01(\x0b\x32\x17.genpin.v1.FeatureQuery\x12\"\n\x04walk\x18\x02 \x01(\x0b\x32\x14.genpin.v1.WalkQuery\x12+\n\tdocuments\x18\x03 \x01(\x0b\x32\x18.genpin.v1.DocumentQuery\x12\x15\n\rsession_token\x18\x04 \x01(\t\x12\x13\n\x0blease_token\x18\x05 \x01(\t\x12\x30\n\rmax_staleness\x18\x06 \x01(\x0b\x32\x19.google.protobuf.Duration\"o\n\x0c\x46\x65\x61tureQuery\x12\x11\n\tentity_id\x18\x01 \x01(\t\x12\x0e\n\x06groups\x18\x02 \x03(\t\x12\x0e\n\x06packed\x18\x03 \x01(\x08\x12,\n\x08\x65ntities\x18\x04 \x03(\x0b\x32\x1a.genpin.v1.EntityReference\"d\n\x0f\x45ntityReference\x12\n\n\x02id\x18\x01 \x01(\t\x12!\n\x03key\x18\x02 \x01(\x0b\x32\x14.genpin.v1.UniqueKey\x12\x15\n\x08walk_hop\x18\x03 \x01(\rH\x00\x88\x01\x01\x42\x0b\n\t_walk_hop\"(\n\tUniqueKey\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t\"Y\n\x0bResolvedKey\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t\x12\x11\n\tentity_id\x18\x03 \x01(\t\x12\x1a\n\x12written_generation\x18\x04 \x01(\x04\"\xc3\x01\n\tWalkQuery\x12\x15\n\rstart_node_id\x18\x01 \x01(\t\x12\x12\n\nedge_types\x18\x02 \x03(\t\x12\x11\n\tpage_size\x18\x03 \x01(\r\x12\x12\n\npage_token\x18\x04 \x01(\t\x12%\n\x07\x66ilters\x18\x05 \x03(\x0b\x32\x14.genpin.v1.HopFilter\x12\'\n\tstart_key\x18\x06 \x01(\x0b\x32\x14.genpin.v1.UniqueKey\x12\x14\n\x0creverse_hops\x18\x07 \x03(\r\"`\n\tHopFilter\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\"\n\x04\x65\x64ge\x18\x02 \x01(\x0b\x32\x14.genpin.v1.Predicate\x12\"\n\x04node\x18\x03 \x01(\x0b\x32\x14.genpin.v1.Predicate\"\xa6\x02\n\tPredicate\x12$\n\x06\x61ll_of\x18\x01 \x03(\x0b\x32\x14.genpin.v1.Predicate\x12$\n\x06\x61ny_of\x18\x02 \x03(\x0b\x32\x14.genpin.v1.Predicate\x12%\n\x07none_of\x18\x03 \x03(\x0b\x32\x14.genpin.v1.Predicate\x12\x10\n\x08property\x18\x04 \x01(\t\x12\r\n\x05label\x18\x05 \x01(\t\x12%\n\x08operator\x18\x06 \x01(\x0e\x32\x13.genpin.v1.Operator\x12\"\n\x04type\x18\x07 \x01(\x0e\x32\x14.genpin.v1.ValueType\x12\x0e\n\x06values\x18\x08 \x03(\t\x12*\n\tfrom_walk\x18\t \x01(\x0b\x32\x17.genpin.v1.WalkProperty\"\xfd\x01\n\rDocumentQuery\x12\x0e\n\x06vector\x18\x01 \x03(\x02\x12\t\n\x01k\x18\x02 \x01(\r\x12\'\n\x07\x66ilters\x18\x03 \x03(\x0b\x32\x16.genpin.v1.LabelFilter\x12\x11\n\tomit_text\x18\x04 \x01(\x08\x12\'\n\tpredicate\x18\x05 \x01(\x0b\x32\x14.genpin.v1.Predicate\x12\x13\n\x0bvector_name\x18\x06 \x01(\t\x12\x0b\n\x03ids\x18\x07 \x03(\t\x12\x10\n\x08owner_id\x18\x08 \x01(\t\x12)\n\x05owner\x18\t \x01(\x0b\x32\x1a.genpin.v1.EntityReference\x12\r\n\x05\x65xact\x18\n \x01(\x08\"W\n\x0bLabelFilter\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x0e\n\x06values\x18\x02 \x03(\t\x12*\n\tfrom_walk\x18\x03 \x01(\x0b\x32\x17.genpin.v1.WalkProperty\"-\n\x0cWalkProperty\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\x10\n\x08property\x18\x02 \x01(\t\"\xe7\x03\n\x12GetContextResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12,\n\tstaleness\x18\x02 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x15\n\rsession_token\x18\x03 \x01(\t\x12\x13\n\x0blease_token\x18\x04 \x01(\t\x12\x31\n\x0elease_duration\x18\x05 \x01(\x0b\x32\x19.google.protobuf.Duration\x12:\n\x13publication_blocker\x18\x06 \x01(\x0b\x32\x1d.genpin.v1.PublicationBlocker\x12)\n\x08\x66\x65\x61tures\x18\x07 \x03(\x0b\x32\x17.genpin.v1.FeatureGroup\x12\x1d\n\x04walk\x18\x08 \x01(\x0b\x32\x0f.genpin.v1.Walk\x12&\n\tdocuments\x18\t \x03(\x0b\x32\x13.genpin.v1.Document\x12\x1e\n\x16invalid_document_count\x18\n \x01(\x04\x12\x1e\n\x16has_applied_predicates\x18\x0b \x01(\x08\x12$\n\x04keys\x18\x0c \x03(\x0b\x32\x16.genpin.v1.ResolvedKey\x12\x1c\n\x14missing_vector_count\x18\x0f \x01(\x04\"\xc5\x01\n\x0c\x46\x65\x61tureGroup\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\'\n\x06values\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x12\n\npacked_row\x18\x04 \x01(\x0c\x12\x12\n\nhistory_id\x18\x05 \x01(\x04\x12\x0c\n\x04term\x18\x06 \x01(\x04\x12\x19\n\x11schema_generation\x18\x07 \x01(\x04\x12\x11\n\tentity_id\x18\x08 \x01(\t\"c\n\x04Walk\x12\x1e\n\x05start\x18\x01 \x01(\x0b\x32\x0f.genpin.v1.Node\x12\"\n\x05steps\x18\x02 \x03(\x0b\x32\x13.genpin.v1.WalkStep\x12\x17\n\x0fnext_page_token\x18\x03 \x01(\t\"\x9e\x01\n\x08WalkStep\x12\x0b\n\x03hop\x18\x01 \x01(\r\x12\x11\n\tsource_id\x18\x02 \x01(\t\x12\x30\n\x0f\x65\x64ge_properties\x18\x03 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x1f\n\x17\x65\x64ge_written_generation\x18\x04 \x01(\x04\x12\x1f\n\x06target\x18\x05 \x01(\x0b\x32\x0f.genpin.v1.Node\"i\n\x04Node\x12\n\n\x02id\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\x0c\n\x04type\x18\x03 \x01(\t\x12+\n\nproperties\x18\x04 \x01(\x0b\x32\x17.google.protobuf.Struct\"\x9e\x01\n\x08\x44ocument\x12\n\n\x02id\x18\x01 \x01(\t\x12\x1a\n\x12written_generation\x18\x02 \x01(\x04\x12\r\n\x05score\x18\x03 \x01(\x02\x12\x0e\n\x06labels\x18\x04 \x03(\t\x12\x0c\n\x04text\x18\x05 \x01(\t\x12+\n\nproperties\x18\x07 \x01(\x0b\x32\x17.google.protobuf.Struct\x12\x10\n\x08owner_id\x18\x08 \x01(\t\"B\n\x13\x43ontextRequestBatch\x12+\n\x08requests\x18\x01 \x03(\x0b\x32\x19.genpin.v1.ContextRequest\"t\n\x0e\x43ontextRequest\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\x12-\n\x07request\x18\x03 \x01(\x0b\x32\x1c.genpin.v1.GetContextRequest\x12\x13\n\x0btraceparent\x18\x04 \x01(\t\"?\n\x12\x43ontextResultBatch\x12)\n\x07results\x18\x01 \x03(\x0b\x32\x18.genpin.v1.ContextResult\"m\n\rContextResult\x12\n\n\x02id\x18\x01 \x01(\x04\x12/\n\x08response\x18\x02 \x01(\x0b\x32\x1d.genpin.v1.GetContextResponse\x12\x1f\n\x05\x65rror\x18\x03 \x01(\x0b\x32\x10.genpin.v1.Error\"\x19\n\x17WatchGenerationsRequest\".\n\x18WatchGenerationsResponse\x12\x12\n\ngeneration\x18\x01 \x01(\x04\"\x15\n\x13GetEndpointsRequest\"T\n\tEndpoints\x12\x12\n\ncluster_id\x18\x01 \x01(\t\x12\x19\n\x11gateway_addresses\x18\x02 \x03(\t\x12\x18\n\x10outbox_addresses\x18\x03 \x03(\t*\xad\x01\n\x08Operator\x12\x18\n\x14OPERATOR_UNSPECIFIED\x10\x00\x12\x12\n\x0eOPERATOR_EQUAL\x10\x01\x12\x16\n\x12OPERATOR_LESS_THAN\x10\x02\x12\x14\n\x10OPERATOR_AT_MOST\x10\x03\x12\x19\n\x15OPERATOR_GREATER_THAN\x10\x04\x12\x15\n\x11OPERATOR_AT_LEAST\x10\x05\x12\x13\n\x0fOPERATOR_EXISTS\x10\x06*h\n\tValueType\x12\x1a\n\x16VALUE_TYPE_UNSPECIFIED\x10\x00\x12\x13\n\x0fVALUE_TYPE_TEXT\x10\x01\x12\x15\n\x11VALUE_TYPE_NUMBER\x10\x02\x12\x13\n\x0fVALUE_TYPE_TIME\x10\x03\x32\x8f\x03\n\x0bReadService\x12I\n\nGetContext\x12\x1c.genpin.v1.GetContextRequest\x1a\x1d.genpin.v1.GetContextResponse\x12S\n\x0eStreamContexts\x12\x1e.genpin.v1.ContextRequestBatch\x1a\x1d.genpin.v1.ContextResultBatch(\x01\x30\x01\x12]\n\x10WatchGenerations\x12\".genpin.v1.WatchGenerationsRequest\x1a#.genpin.v1.WatchGenerationsResponse0\x01\x12;\n\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12\x44\n\x0cGetEndpoints\x12\x1e.genpin.v1.GetEndpointsRequest\x1a\x14.genpin.v1.EndpointsB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,10 +35,10 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'genpin.v1.read_pb2', _globa
 if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._loaded_options = None
   _globals['DESCRIPTOR']._serialized_options = b'Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1'
-  _globals['_OPERATOR']._serialized_start=3446
-  _globals['_OPERATOR']._serialized_end=3619
-  _globals['_VALUETYPE']._serialized_start=3621
-  _globals['_VALUETYPE']._serialized_end=3725
+  _globals['_OPERATOR']._serialized_start=3461
+  _globals['_OPERATOR']._serialized_end=3634
+  _globals['_VALUETYPE']._serialized_start=3636
+  _globals['_VALUETYPE']._serialized_end=3740
   _globals['_GETCONTEXTREQUEST']._serialized_start=122
   _globals['_GETCONTEXTREQUEST']._serialized_end=359
   _globals['_FEATUREQUERY']._serialized_start=361
@@ -56,39 +56,39 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_PREDICATE']._serialized_start=1006
   _globals['_PREDICATE']._serialized_end=1300
   _globals['_DOCUMENTQUERY']._serialized_start=1303
-  _globals['_DOCUMENTQUERY']._serialized_end=1541
-  _globals['_LABELFILTER']._serialized_start=1543
-  _globals['_LABELFILTER']._serialized_end=1630
-  _globals['_WALKPROPERTY']._serialized_start=1632
-  _globals['_WALKPROPERTY']._serialized_end=1677
-  _globals['_GETCONTEXTRESPONSE']._serialized_start=1680
-  _globals['_GETCONTEXTRESPONSE']._serialized_end=2167
-  _globals['_FEATUREGROUP']._serialized_start=2170
-  _globals['_FEATUREGROUP']._serialized_end=2367
-  _globals['_WALK']._serialized_start=2369
-  _globals['_WALK']._serialized_end=2468
-  _globals['_WALKSTEP']._serialized_start=2471
-  _globals['_WALKSTEP']._serialized_end=2629
-  _globals['_NODE']._serialized_start=2631
-  _globals['_NODE']._serialized_end=2736
-  _globals['_DOCUMENT']._serialized_start=2739
-  _globals['_DOCUMENT']._serialized_end=2897
-  _globals['_CONTEXTREQUESTBATCH']._serialized_start=2899
-  _globals['_CONTEXTREQUESTBATCH']._serialized_end=2965
-  _globals['_CONTEXTREQUEST']._serialized_start=2967
-  _globals['_CONTEXTREQUEST']._serialized_end=3083
-  _globals['_CONTEXTRESULTBATCH']._serialized_start=3085
-  _globals['_CONTEXTRESULTBATCH']._serialized_end=3148
-  _globals['_CONTEXTRESULT']._serialized_start=3150
-  _globals['_CONTEXTRESULT']._serialized_end=3259
-  _globals['_WATCHGENERATIONSREQUEST']._serialized_start=3261
-  _globals['_WATCHGENERATIONSREQUEST']._serialized_end=3286
-  _globals['_WATCHGENERATIONSRESPONSE']._serialized_start=3288
-  _globals['_WATCHGENERATIONSRESPONSE']._serialized_end=3334
-  _globals['_GETENDPOINTSREQUEST']._serialized_start=3336
-  _globals['_GETENDPOINTSREQUEST']._serialized_end=3357
-  _globals['_ENDPOINTS']._serialized_start=3359
-  _globals['_ENDPOINTS']._serialized_end=3443
-  _globals['_READSERVICE']._serialized_start=3728
-  _globals['_READSERVICE']._serialized_end=4127
+  _globals['_DOCUMENTQUERY']._serialized_end=1556
+  _globals['_LABELFILTER']._serialized_start=1558
+  _globals['_LABELFILTER']._serialized_end=1645
+  _globals['_WALKPROPERTY']._serialized_start=1647
+  _globals['_WALKPROPERTY']._serialized_end=1692
+  _globals['_GETCONTEXTRESPONSE']._serialized_start=1695
+  _globals['_GETCONTEXTRESPONSE']._serialized_end=2182
+  _globals['_FEATUREGROUP']._serialized_start=2185
+  _globals['_FEATUREGROUP']._serialized_end=2382
+  _globals['_WALK']._serialized_start=2384
+  _globals['_WALK']._serialized_end=2483
+  _globals['_WALKSTEP']._serialized_start=2486
+  _globals['_WALKSTEP']._serialized_end=2644
+  _globals['_NODE']._serialized_start=2646
+  _globals['_NODE']._serialized_end=2751
+  _globals['_DOCUMENT']._serialized_start=2754
+  _globals['_DOCUMENT']._serialized_end=2912
+  _globals['_CONTEXTREQUESTBATCH']._serialized_start=2914
+  _globals['_CONTEXTREQUESTBATCH']._serialized_end=2980
+  _globals['_CONTEXTREQUEST']._serialized_start=2982
+  _globals['_CONTEXTREQUEST']._serialized_end=3098
+  _globals['_CONTEXTRESULTBATCH']._serialized_start=3100
+  _globals['_CONTEXTRESULTBATCH']._serialized_end=3163
+  _globals['_CONTEXTRESULT']._serialized_start=3165
+  _globals['_CONTEXTRESULT']._serialized_end=3274
+  _globals['_WATCHGENERATIONSREQUEST']._serialized_start=3276
+  _globals['_WATCHGENERATIONSREQUEST']._serialized_end=3301
+  _globals['_WATCHGENERATIONSRESPONSE']._serialized_start=3303
+  _globals['_WATCHGENERATIONSRESPONSE']._serialized_end=3349
+  _globals['_GETENDPOINTSREQUEST']._serialized_start=3351
+  _globals['_GETENDPOINTSREQUEST']._serialized_end=3372
+  _globals['_ENDPOINTS']._serialized_start=3374
+  _globals['_ENDPOINTS']._serialized_end=3458
+  _globals['_READSERVICE']._serialized_start=3743
+  _globals['_READSERVICE']._serialized_end=4142
 # @@protoc_insertion_point(module_scope)
