@@ -219,7 +219,10 @@ func (c *collector) buildHits(payloads *PayloadRule, memory *HitBuffer) []Hit {
 	totalBytes := 0
 	for i, row := range c.best {
 		header := records.getHeader(row.record)
-		hit := Hit{ID: records.getID(row.record), Score: row.score, Created: header.created, ShardIndex: slices.Index(c.shardIDs, header.shardID), record: row.record}
+		hit := Hit{
+			ID: records.getID(row.record), Score: row.score, RankScore: row.score, Created: header.created,
+			ShardIndex: slices.Index(c.shardIDs, header.shardID), record: row.record,
+		}
 		if payloads.Take(header.created, header.countPayloadBytes()) {
 			hit.Payload = records.getBlock(header)[header.idLength:]
 			arena.Prefetch(hit.Payload[:min(len(hit.Payload), maxPrefetchBytes)])

@@ -35,6 +35,10 @@ type Query struct {
 	Payloads PayloadRule
 	// Buffer, if set, holds the hits. They are then valid until its next use.
 	Buffer *HitBuffer
+	// Approximate, if set, ranks by its definition. It was built by the index that is asked.
+	Approximate *ApproximateIndex
+	// Effort, from 0 to MaxEffort, trades the time of an approximate search for recall.
+	Effort int
 }
 
 // PayloadRule selects payloads while the hits of a result are visited in order. The zero value selects none.
@@ -72,13 +76,15 @@ func (b *HitBuffer) CountBytes() int { return cap(b.bytes) }
 type Hit struct {
 	ID, Payload []byte
 	Score       float32
-	Created     uint64
+	// RankScore orders the hits. It is Score unless the search is approximate.
+	RankScore float32
+	Created   uint64
 	// ShardIndex indexes Query.Shards.
 	ShardIndex int
 	record     RecordID
 }
 
-// Result is the answer to a Query. Hits is ordered by descending score, then ascending id.
+// Result is the answer to a Query. Hits is ordered by descending RankScore, then ascending id.
 type Result struct {
 	Hits []Hit
 	// Payloads is Query.Payloads after the last hit.
@@ -146,6 +152,9 @@ func (x *Index) beginSearch(query *Query) (*search, error) {
 	}
 	if err := x.validateVector(query.Vector); err != nil {
 		return nil, err
+	}
+	if query.Approximate != nil && query.Approximate.isClosed.Load() {
+		return nil, ErrClosed
 	}
 	s := x.searches.Get().(*search)
 	copy(s.padded, query.Vector)

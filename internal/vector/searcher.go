@@ -18,6 +18,8 @@ type Searcher interface {
 	PaceBulkInsert() time.Duration
 	// PrepareSearches returns once searches of the rows inserted so far have their usual cost, or ctx has ended.
 	PrepareSearches(ctx context.Context)
+	// BuildDefinition returns an index for Query.Approximate.
+	BuildDefinition(ctx context.Context, encoded []byte) (*ApproximateIndex, error)
 }
 
 // recordObserver is the side of a Searcher that its RecordStore calls. The methods other than close are called under
