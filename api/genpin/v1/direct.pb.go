@@ -72,7 +72,9 @@ type Call struct {
 	// 0 means no deadline.
 	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// The encoded request. A call without one is a ping, and is answered at once.
-	Request       []byte `protobuf:"bytes,3,opt,name=request,proto3,oneof" json:"request,omitempty"`
+	Request []byte `protobuf:"bytes,3,opt,name=request,proto3,oneof" json:"request,omitempty"`
+	// As in ContextRequest. Only reads use it.
+	SendTimeUs    uint64 `protobuf:"varint,5,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,9 +130,18 @@ func (x *Call) GetRequest() []byte {
 	return nil
 }
 
+func (x *Call) GetSendTimeUs() uint64 {
+	if x != nil {
+		return x.SendTimeUs
+	}
+	return 0
+}
+
 type CallResultBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*CallResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*CallResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// As in ContextResultBatch. Only reads use it.
+	IsOverloaded  bool `protobuf:"varint,2,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -170,6 +181,13 @@ func (x *CallResultBatch) GetResults() []*CallResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *CallResultBatch) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 type CallResult struct {
@@ -239,16 +257,19 @@ const file_genpin_v1_direct_proto_rawDesc = "" +
 	"\n" +
 	"\x16genpin/v1/direct.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"2\n" +
 	"\tCallBatch\x12%\n" +
-	"\x05calls\x18\x01 \x03(\v2\x0f.genpin.v1.CallR\x05calls\"`\n" +
+	"\x05calls\x18\x01 \x03(\v2\x0f.genpin.v1.CallR\x05calls\"\x82\x01\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x12\x1d\n" +
-	"\arequest\x18\x03 \x01(\fH\x00R\arequest\x88\x01\x01B\n" +
+	"\arequest\x18\x03 \x01(\fH\x00R\arequest\x88\x01\x01\x12 \n" +
+	"\fsend_time_us\x18\x05 \x01(\x04R\n" +
+	"sendTimeUsB\n" +
 	"\n" +
-	"\b_request\"B\n" +
+	"\b_request\"g\n" +
 	"\x0fCallResultBatch\x12/\n" +
-	"\aresults\x18\x01 \x03(\v2\x15.genpin.v1.CallResultR\aresults\"`\n" +
+	"\aresults\x18\x01 \x03(\v2\x15.genpin.v1.CallResultR\aresults\x12#\n" +
+	"\ris_overloaded\x18\x02 \x01(\bR\fisOverloaded\"`\n" +
 	"\n" +
 	"CallResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +

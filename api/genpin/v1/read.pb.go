@@ -1631,7 +1631,10 @@ type ContextRequest struct {
 	TimeoutMs uint32             `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	Request   *GetContextRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	// A W3C traceparent, if the caller traces this read.
-	Traceparent   string `protobuf:"bytes,4,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	Traceparent string `protobuf:"bytes,4,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// When timeout_ms began, in microseconds of any monotonic clock of the client. The gateway then counts the time that
+	// the request has waited on its way. With 0, timeout_ms begins when the gateway reads the request.
+	SendTimeUs    uint64 `protobuf:"varint,5,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1694,9 +1697,18 @@ func (x *ContextRequest) GetTraceparent() string {
 	return ""
 }
 
+func (x *ContextRequest) GetSendTimeUs() uint64 {
+	if x != nil {
+		return x.SendTimeUs
+	}
+	return 0
+}
+
 type ContextResultBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*ContextResult       `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Results []*ContextResult       `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The gateway is overloaded, and this stream has more than its share. The client should withhold its next reads.
+	IsOverloaded  bool `protobuf:"varint,2,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1736,6 +1748,13 @@ func (x *ContextResultBatch) GetResults() []*ContextResult {
 		return x.Results
 	}
 	return nil
+}
+
+func (x *ContextResultBatch) GetIsOverloaded() bool {
+	if x != nil {
+		return x.IsOverloaded
+	}
+	return false
 }
 
 type ContextResult struct {
@@ -2107,15 +2126,18 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"properties\x12\x19\n" +
 	"\bowner_id\x18\b \x01(\tR\aownerId\"L\n" +
 	"\x13ContextRequestBatch\x125\n" +
-	"\brequests\x18\x01 \x03(\v2\x19.genpin.v1.ContextRequestR\brequests\"\x99\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x19.genpin.v1.ContextRequestR\brequests\"\xbb\x01\n" +
 	"\x0eContextRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x02 \x01(\rR\ttimeoutMs\x126\n" +
 	"\arequest\x18\x03 \x01(\v2\x1c.genpin.v1.GetContextRequestR\arequest\x12 \n" +
-	"\vtraceparent\x18\x04 \x01(\tR\vtraceparent\"H\n" +
+	"\vtraceparent\x18\x04 \x01(\tR\vtraceparent\x12 \n" +
+	"\fsend_time_us\x18\x05 \x01(\x04R\n" +
+	"sendTimeUs\"m\n" +
 	"\x12ContextResultBatch\x122\n" +
-	"\aresults\x18\x01 \x03(\v2\x18.genpin.v1.ContextResultR\aresults\"\x82\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x18.genpin.v1.ContextResultR\aresults\x12#\n" +
+	"\ris_overloaded\x18\x02 \x01(\bR\fisOverloaded\"\x82\x01\n" +
 	"\rContextResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x129\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1d.genpin.v1.GetContextResponseR\bresponse\x12&\n" +

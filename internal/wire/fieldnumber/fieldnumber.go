@@ -15,8 +15,10 @@ const (
 	ContextRequestBatchRequests            = 1
 	ContextRequestID                       = 1
 	ContextRequestRequest                  = 3
+	ContextRequestSendTimeUs               = 5
 	ContextRequestTimeoutMs                = 2
 	ContextRequestTraceparent              = 4
+	ContextResultBatchIsOverloaded         = 2
 	ContextResultBatchResults              = 1
 	ContextResultError                     = 3
 	ContextResultID                        = 1

@@ -14,20 +14,24 @@ class CallBatch(_message.Message):
     def __init__(self, calls: _Optional[_Iterable[_Union[Call, _Mapping]]] = ...) -> None: ...
 
 class Call(_message.Message):
-    __slots__ = ("id", "timeout_ms", "request")
+    __slots__ = ("id", "timeout_ms", "request", "send_time_us")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_FIELD_NUMBER: _ClassVar[int]
+    SEND_TIME_US_FIELD_NUMBER: _ClassVar[int]
     id: int
     timeout_ms: int
     request: bytes
-    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., request: _Optional[bytes] = ...) -> None: ...
+    send_time_us: int
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., request: _Optional[bytes] = ..., send_time_us: _Optional[int] = ...) -> None: ...
 
 class CallResultBatch(_message.Message):
-    __slots__ = ("results",)
+    __slots__ = ("results", "is_overloaded")
     RESULTS_FIELD_NUMBER: _ClassVar[int]
+    IS_OVERLOADED_FIELD_NUMBER: _ClassVar[int]
     results: _containers.RepeatedCompositeFieldContainer[CallResult]
-    def __init__(self, results: _Optional[_Iterable[_Union[CallResult, _Mapping]]] = ...) -> None: ...
+    is_overloaded: bool
+    def __init__(self, results: _Optional[_Iterable[_Union[CallResult, _Mapping]]] = ..., is_overloaded: bool = ...) -> None: ...
 
 class CallResult(_message.Message):
     __slots__ = ("id", "response", "error")

@@ -301,22 +301,26 @@ class ContextRequestBatch(_message.Message):
     def __init__(self, requests: _Optional[_Iterable[_Union[ContextRequest, _Mapping]]] = ...) -> None: ...
 
 class ContextRequest(_message.Message):
-    __slots__ = ("id", "timeout_ms", "request", "traceparent")
+    __slots__ = ("id", "timeout_ms", "request", "traceparent", "send_time_us")
     ID_FIELD_NUMBER: _ClassVar[int]
     TIMEOUT_MS_FIELD_NUMBER: _ClassVar[int]
     REQUEST_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    SEND_TIME_US_FIELD_NUMBER: _ClassVar[int]
     id: int
     timeout_ms: int
     request: GetContextRequest
     traceparent: str
-    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., request: _Optional[_Union[GetContextRequest, _Mapping]] = ..., traceparent: _Optional[str] = ...) -> None: ...
+    send_time_us: int
+    def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., request: _Optional[_Union[GetContextRequest, _Mapping]] = ..., traceparent: _Optional[str] = ..., send_time_us: _Optional[int] = ...) -> None: ...
 
 class ContextResultBatch(_message.Message):
-    __slots__ = ("results",)
+    __slots__ = ("results", "is_overloaded")
     RESULTS_FIELD_NUMBER: _ClassVar[int]
+    IS_OVERLOADED_FIELD_NUMBER: _ClassVar[int]
     results: _containers.RepeatedCompositeFieldContainer[ContextResult]
-    def __init__(self, results: _Optional[_Iterable[_Union[ContextResult, _Mapping]]] = ...) -> None: ...
+    is_overloaded: bool
+    def __init__(self, results: _Optional[_Iterable[_Union[ContextResult, _Mapping]]] = ..., is_overloaded: bool = ...) -> None: ...
 
 class ContextResult(_message.Message):
     __slots__ = ("id", "response", "error")
