@@ -24,7 +24,8 @@ func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpin
 		return nil, err
 	}
 	ctx, finishCall := endpoint.watchUnrepeatableCall(ctx)
-	receipt, err := genpinv1.NewAppendServiceClient(endpoint.connection).Append(ctx, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}})
+	request := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: protectProperties(events)}}}
+	receipt, err := genpinv1.NewAppendServiceClient(endpoint.connection).Append(ctx, request)
 	if err = finishCall(err); err != nil && !isRefusal(err) {
 		err = newOutcomeUnknown(err)
 	}
@@ -78,6 +79,7 @@ func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, 
 // It retries through failovers. Concurrent calls may send chunks ahead.
 // After an error that wraps ErrOutcomeUnknown, an attempt may still be staged, so chunk.Sequence must not be given to other events.
 func (c *Client) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
+	chunk = protectChunkProperties(chunk)
 	hasUnansweredAttempt := false
 	sendChunk := func(service genpinv1.AppendServiceClient, ctx context.Context, chunk *genpinv1.BackfillChunk, _ ...grpc.CallOption) (*genpinv1.BackfillState, error) {
 		state, err := service.StageBackfillChunk(ctx, chunk)

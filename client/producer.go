@@ -179,7 +179,7 @@ func newTransactionContent(events []*genpinv1.Event) *genpinv1.AppendRequest {
 	if len(events) == 0 {
 		return nil
 	}
-	return &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: events}}}
+	return &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: protectProperties(events)}}}
 }
 
 // Stage queues the next part of a transaction of any size, and blocks as Submit does. Parts of about 1 MiB are
@@ -190,7 +190,7 @@ func (p *Producer) Stage(ctx context.Context, events []*genpinv1.Event) error {
 
 // StageWithPosition is Stage for a transaction that a later producer can continue from resumePosition.
 func (p *Producer) StageWithPosition(ctx context.Context, events []*genpinv1.Event, resumePosition []byte) error {
-	part := &genpinv1.TransactionPart{Events: events, ResumePosition: resumePosition}
+	part := &genpinv1.TransactionPart{Events: protectProperties(events), ResumePosition: resumePosition}
 	return p.enqueueSubmission(ctx, submission{kind: kindPart}, &genpinv1.AppendRequest{Part: part})
 }
 

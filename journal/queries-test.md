@@ -62,7 +62,7 @@ far behind.
 | K740 | An upgraded outbox node acknowledged a document and lost its `properties` | It forwarded the request to an old leader, which ignored the field. The receiving node now refuses it |
 | K741 | A search with `vector_name` returned the hits of the default vector, if the query had its dimension | An old gateway ignored the field. The clients now require `has_applied_predicates` for it too |
 | K742 | `ExtendSchema` succeeded without adding vectors, keys, labels or edge types | Only a new gateway checked the outbox's answer. The clients now do too |
-| K743 | The same as K740, when a new client calls an old outbox node | Open, and in the upgrade steps: `AppendService` does not tell a client the format version |
+| K743 | The same as K740, when a new client calls an old outbox node | The clients send such a document as `put_document_with_properties`, a kind of event that the old node refuses. Asking for the format version first would have needed state and a call in each client |
 | K696 | A filter on a node with 40,000 times, reached by 200 paths, failed at the deadline of 5 s. It takes 0.3 s now, in three reads each | It was evaluated for each path. A walk now caches the outcome for nodes and edges of 4 KiB or more |
 
 ## Left open

@@ -39,4 +39,17 @@ func (u *upgrade) checkEarlyUseIsRefused(upgradedOutbox *cluster.Node) {
 	for call, err := range errorByCall {
 		assert.Equal(u.t, apierror.UpgradeIncomplete, apierror.GetReason(err), "%s: %v", call, err)
 	}
+	u.checkReleasedOutboxRefuses(put)
+}
+
+// checkReleasedOutboxRefuses sends put, whose properties the release ignores, directly to one of its outbox nodes.
+func (u *upgrade) checkReleasedOutboxRefuses(put *genpinv1.Event) {
+	options := u.step.ClientOptions
+	options.Outbox = []string{u.step.Supervisor.Config.ListOutboxNodes()[1].Address}
+	c, err := client.New(options)
+	require.NoError(u.t, err)
+	defer c.Close()
+	_, err = c.Append(u.ctx, put)
+	assert.Equal(u.t, apierror.InvalidArgument, apierror.GetReason(err), "error: %v", err)
+	assert.NotNil(u.t, put.GetPutDocument(), "the caller's event must stay unchanged")
 }

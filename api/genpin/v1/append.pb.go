@@ -444,6 +444,7 @@ type Event struct {
 	//	*Event_RetractOwnDocument
 	//	*Event_PutVector
 	//	*Event_DeleteVector
+	//	*Event_PutDocumentWithProperties
 	Change        isEvent_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -621,6 +622,15 @@ func (x *Event) GetDeleteVector() *DeleteVector {
 	return nil
 }
 
+func (x *Event) GetPutDocumentWithProperties() *PutDocument {
+	if x != nil {
+		if x, ok := x.Change.(*Event_PutDocumentWithProperties); ok {
+			return x.PutDocumentWithProperties
+		}
+	}
+	return nil
+}
+
 type isEvent_Change interface {
 	isEvent_Change()
 }
@@ -685,6 +695,12 @@ type Event_DeleteVector struct {
 	DeleteVector *DeleteVector `protobuf:"bytes,15,opt,name=delete_vector,json=deleteVector,proto3,oneof"`
 }
 
+type Event_PutDocumentWithProperties struct {
+	// The same as put_document. An outbox node of release 1f8b8a7 refuses this, but would save a put_document without
+	// its properties. The clients select it by themselves.
+	PutDocumentWithProperties *PutDocument `protobuf:"bytes,16,opt,name=put_document_with_properties,json=putDocumentWithProperties,proto3,oneof"`
+}
+
 func (*Event_PutFeatures) isEvent_Change() {}
 
 func (*Event_DeleteFeatures) isEvent_Change() {}
@@ -714,6 +730,8 @@ func (*Event_RetractOwnDocument) isEvent_Change() {}
 func (*Event_PutVector) isEvent_Change() {}
 
 func (*Event_DeleteVector) isEvent_Change() {}
+
+func (*Event_PutDocumentWithProperties) isEvent_Change() {}
 
 // PutFeatures replaces one group of one entity.
 type PutFeatures struct {
@@ -2839,7 +2857,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0eis_upper_bound\x18\x06 \x01(\bR\fisUpperBound\x12%\n" +
 	"\x0eleader_address\x18\a \x01(\tR\rleaderAddress\"7\n" +
 	"\vTransaction\x12(\n" +
-	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\xa3\a\n" +
+	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\xfe\a\n" +
 	"\x05Event\x12;\n" +
 	"\fput_features\x18\x01 \x01(\v2\x16.genpin.v1.PutFeaturesH\x00R\vputFeatures\x12D\n" +
 	"\x0fdelete_features\x18\x02 \x01(\v2\x19.genpin.v1.DeleteFeaturesH\x00R\x0edeleteFeatures\x12/\n" +
@@ -2860,7 +2878,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x14retract_own_document\x18\r \x01(\v2\x1d.genpin.v1.RetractOwnDocumentH\x00R\x12retractOwnDocument\x125\n" +
 	"\n" +
 	"put_vector\x18\x0e \x01(\v2\x14.genpin.v1.PutVectorH\x00R\tputVector\x12>\n" +
-	"\rdelete_vector\x18\x0f \x01(\v2\x17.genpin.v1.DeleteVectorH\x00R\fdeleteVectorB\b\n" +
+	"\rdelete_vector\x18\x0f \x01(\v2\x17.genpin.v1.DeleteVectorH\x00R\fdeleteVector\x12Y\n" +
+	"\x1cput_document_with_properties\x18\x10 \x01(\v2\x16.genpin.v1.PutDocumentH\x00R\x19putDocumentWithPropertiesB\b\n" +
 	"\x06change\"\x90\x01\n" +
 	"\vPutFeatures\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x14\n" +
@@ -3129,53 +3148,54 @@ var file_genpin_v1_append_proto_depIdxs = []int32{
 	17, // 16: genpin.v1.Event.retract_own_document:type_name -> genpin.v1.RetractOwnDocument
 	18, // 17: genpin.v1.Event.put_vector:type_name -> genpin.v1.PutVector
 	19, // 18: genpin.v1.Event.delete_vector:type_name -> genpin.v1.DeleteVector
-	35, // 19: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
-	35, // 20: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
-	35, // 21: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
-	35, // 22: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
-	14, // 23: genpin.v1.PutOwnDocument.document:type_name -> genpin.v1.PutDocument
-	36, // 24: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
-	28, // 25: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
-	37, // 26: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
-	38, // 27: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
-	36, // 28: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
-	28, // 29: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
-	20, // 30: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
-	37, // 31: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
-	38, // 32: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
-	36, // 33: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	36, // 34: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	5,  // 35: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	36, // 36: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	36, // 37: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 38: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 39: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 40: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	21, // 41: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	29, // 42: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	22, // 43: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
-	24, // 44: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
-	26, // 45: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
-	39, // 46: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	31, // 47: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	32, // 48: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	33, // 49: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	3,  // 50: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	3,  // 51: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	30, // 52: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	30, // 53: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	23, // 54: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
-	25, // 55: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
-	27, // 56: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
-	40, // 57: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	34, // 58: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	34, // 59: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	34, // 60: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	50, // [50:61] is the sub-list for method output_type
-	39, // [39:50] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	14, // 19: genpin.v1.Event.put_document_with_properties:type_name -> genpin.v1.PutDocument
+	35, // 20: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
+	35, // 21: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
+	35, // 22: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
+	35, // 23: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
+	14, // 24: genpin.v1.PutOwnDocument.document:type_name -> genpin.v1.PutDocument
+	36, // 25: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
+	28, // 26: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
+	37, // 27: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
+	38, // 28: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
+	36, // 29: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	28, // 30: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	20, // 31: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
+	37, // 32: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
+	38, // 33: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
+	36, // 34: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	36, // 35: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 36: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	36, // 37: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	36, // 38: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 39: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 40: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 41: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	21, // 42: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	29, // 43: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	22, // 44: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	24, // 45: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	26, // 46: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	39, // 47: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	31, // 48: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	32, // 49: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	33, // 50: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 51: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 52: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	30, // 53: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	30, // 54: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	23, // 55: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	25, // 56: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	27, // 57: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	40, // 58: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	34, // 59: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	34, // 60: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	34, // 61: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	51, // [51:62] is the sub-list for method output_type
+	40, // [40:51] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }
@@ -3201,6 +3221,7 @@ func file_genpin_v1_append_proto_init() {
 		(*Event_RetractOwnDocument)(nil),
 		(*Event_PutVector)(nil),
 		(*Event_DeleteVector)(nil),
+		(*Event_PutDocumentWithProperties)(nil),
 	}
 	file_genpin_v1_append_proto_msgTypes[17].OneofWrappers = []any{
 		(*PutVector_Text)(nil),

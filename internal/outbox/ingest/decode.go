@@ -53,7 +53,25 @@ func receiveMessage(receive func(any) error, message any) error {
 	if request.refusal != nil {
 		return request.refusal
 	}
+	switch typed := message.(type) {
+	case *genpinv1.AppendRequest:
+		for _, transaction := range typed.Transactions {
+			normalizeEvents(transaction.GetEvents())
+		}
+		normalizeEvents(typed.Part.GetEvents())
+	case *genpinv1.BackfillChunk:
+		normalizeEvents(typed.Events)
+	}
 	return nil
+}
+
+// normalizeEvents replaces each put_document_with_properties with a put_document, so that later steps need one form.
+func normalizeEvents(events []*genpinv1.Event) {
+	for _, event := range events {
+		if put := event.GetPutDocumentWithProperties(); put != nil {
+			event.Change = &genpinv1.Event_PutDocument{PutDocument: put}
+		}
+	}
 }
 
 type scannedRequest struct {

@@ -78,7 +78,7 @@ func scanEvent(event []byte) (err *apierror.Error) {
 			err = scanStructField(fields.Bytes, fieldnumber.PutNodeProperties, "put_node.properties", limits.MaxValueBytes)
 		case fieldnumber.EventPutEdge:
 			err = scanStructField(fields.Bytes, fieldnumber.PutEdgeProperties, "put_edge.properties", limits.MaxValueBytes)
-		case fieldnumber.EventPutDocument:
+		case fieldnumber.EventPutDocument, fieldnumber.EventPutDocumentWithProperties:
 			if err = scanDocument(fields.Bytes, &labelCount); err != nil {
 				err = err.WithFieldPrefix("put_document.")
 			}

@@ -29,6 +29,7 @@ const (
 	DocumentScore                          = 3
 	DurationNanos                          = 2
 	DurationSeconds                        = 1
+	EventPutDocumentWithProperties         = 16
 	EventPutDocument                       = 7
 	EventPutEdge                           = 5
 	EventPutFeatures                       = 1

@@ -101,7 +101,7 @@ def put_document(
     if properties:
         fill_properties(document.properties, "properties", properties)
     if owner_id is None:
-        return Event(put_document=document)
+        return Event(put_document_with_properties=document) if properties else Event(put_document=document)
     return Event(put_own_document=append_pb2.PutOwnDocument(owner_id=format_owner_id(owner_id), document=document))
 
 
@@ -166,9 +166,9 @@ def mark_invalid(put: Event, cause: str, row: str = "", column: str = "") -> Eve
             mark.store = common_pb2.STORE_GRAPH
             item.id = put.put_key.value
             item.key_name = put.put_key.name
-        case "put_document":
+        case "put_document" | "put_document_with_properties":
             mark.store = common_pb2.STORE_DOCUMENT
-            item.id = put.put_document.id
+            item.id = put.put_document.id or put.put_document_with_properties.id
         case "put_own_document":
             mark.store = common_pb2.STORE_DOCUMENT
             item.id = put.put_own_document.document.id
