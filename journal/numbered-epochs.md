@@ -93,5 +93,18 @@ schema. It needs no claim and so no backup location, since such a cluster has no
 a cold start at version 3 and the next raise can repeat numbers. That needs a rollback which the archive, the coordinators
 and the reporting replicas do not show, and it misleads only what saw those numbers on the discarded branch.
 
-To close this too, a cold start at version 3 would have to wait until every node is upgraded and running. A power loss
-during an upgrade, or the restart of an outbox of one node, would then stop all appends. That was not built.
+**K720** closed that for every cluster that this release runs alone. Before its first cut after a cold start at version 3, the
+sequencer polls the nodes, and makes that cut the raise unless one answers with the old release.
+
+| Option | Why not |
+|---|---|
+| Always wait for the raise | A power loss during an upgrade, or the upgrade of an outbox of one node, would stop all appends |
+| Wait while a node is silent and none is outdated | An upgrade with all nodes stopped would serve nothing if one machine is dead |
+| **Raise unless an outdated node answers** | Kept. An outdated node that starts late is refused until it is upgraded, which loses nothing |
+
+While an old node runs, the cluster has that release's behavior. No change of ours can end that, since the old node may lead.
+
+**K663.** The first member that could read a marked location decided. If that was an old copy, old disks passed although
+the other members saw the right archive. Now the others are asked too, once, after the claim, and the newest archived
+generation counts. A member that hangs delays the start by the timeout of 10 s. Requiring a majority instead would stop a
+cluster in which one node has the mount, and would still pass two old copies.

@@ -239,6 +239,25 @@ func TestOldDisksAreRefusedIfOnlyOneNodeHasItsMount(t *testing.T) {
 	}
 }
 
+func TestOldDisksAreRefusedIfTheOtherNodesSeeAnOldCopyOfTheLocation(t *testing.T) {
+	// The election decides in which of the cases the leader sees the copy.
+	for workingIndex := range 3 {
+		t.Run(fmt.Sprint("node ", workingIndex), func(t *testing.T) {
+			t.Parallel()
+			a := startArchiveTest(t, threeNodes)
+			a.waitForChain(0, a.appendTransactions(1))
+			a.stopAllNodes()
+			oldCopy := t.TempDir()
+			require.NoError(t, os.CopyFS(oldCopy, os.DirFS(a.directory)))
+			a.startNodes()
+			a.rollBack()
+			a.setOtherLocations(workingIndex, oldCopy)
+			a.startNodesWithoutWaiting()
+			a.waitForDiskProblem("set 0 has old disks", 0, 1, 2)
+		})
+	}
+}
+
 func TestArchiveOfAnotherSetShowsOldDisks(t *testing.T) {
 	t.Parallel()
 	a := startArchiveTest(t, twoSingleNodeSets)

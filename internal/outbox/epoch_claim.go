@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -51,7 +53,7 @@ func (c *epochClaimer) run(ctx context.Context) error {
 	return nil
 }
 
-// claimForLeader returns once a member has answered, or ctx has ended.
+// claimForLeader returns once the head check has the backup location's part, or ctx has ended.
 func (c *epochClaimer) claimForLeader(ctx context.Context, term uint64) {
 	m := c.groups.sequencer
 	head := m.cuts.GetHeadCut()
@@ -67,6 +69,48 @@ func (c *epochClaimer) claimForLeader(ctx context.Context, term uint64) {
 	request := &outboxpb.ClaimEpochRequest{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, FormatVersion: head.FormatVersion,
 	}
+	claimant, claim := c.claimAtAnyMember(ctx, term, members, request)
+	if claim == nil {
+		return
+	}
+	if claim.ArchivedGeneration <= head.Generation {
+		others := slices.DeleteFunc(members, func(member string) bool { return member == claimant })
+		claim.ArchivedGeneration = max(claim.ArchivedGeneration, c.readNewestArchivedGeneration(ctx, others, request))
+	}
+	if ctx.Err() == nil {
+		m.updateHeadCheck(term, func(check *sequencer.HeadCheck) { check.RecordClaim(head, claim) })
+		wait.Notify(m.workSignal)
+	}
+}
+
+// readNewestArchivedGeneration asks each of members once. The claimant may have mounted an old copy of the backup
+// location, which has the marker too, so every member that can read its location must be heard.
+func (c *epochClaimer) readNewestArchivedGeneration(
+	ctx context.Context, members []string, claimRequest *outboxpb.ClaimEpochRequest,
+) uint64 {
+	request := proto.CloneOf(claimRequest)
+	request.IsReadOnly = true
+	ctx, cancel := context.WithTimeout(ctx, backupLocationTimeout)
+	defer cancel()
+	generations := make([]uint64, len(members)+1)
+	var callers sync.WaitGroup
+	for index, member := range members {
+		callers.Go(func() {
+			if response, err := c.callMember(ctx, member, request); err == nil {
+				generations[index] = response.ArchivedGeneration
+			}
+		})
+	}
+	callers.Wait()
+	return slices.Max(generations)
+}
+
+// claimAtAnyMember returns the first member that has read its backup location, and its answer. That is nil if ctx has
+// ended first.
+func (c *epochClaimer) claimAtAnyMember(
+	ctx context.Context, term uint64, members []string, request *outboxpb.ClaimEpochRequest,
+) (claimant string, firstClaim *outboxpb.ClaimEpochResponse) {
+	m := c.groups.sequencer
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	recordAnswer := func(member string, claim *outboxpb.ClaimEpochResponse, err error) {
@@ -77,8 +121,8 @@ func (c *epochClaimer) claimForLeader(ctx context.Context, term uint64) {
 		}
 		if err == nil {
 			cancel()
-			m.updateHeadCheck(term, func(check *sequencer.HeadCheck) { check.RecordClaim(head, claim) })
-			wait.Notify(m.workSignal)
+			claimant = member
+			firstClaim = claim
 			return
 		}
 		if c.failures[member] == nil {
@@ -109,6 +153,7 @@ func (c *epochClaimer) claimForLeader(ctx context.Context, term uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	clear(c.failures)
+	return claimant, firstClaim
 }
 
 // callMember does not dial this node, whose address may be reachable only for others.
@@ -152,7 +197,7 @@ func claimEpoch(ctx context.Context, config *cluster.Config, request *outboxpb.C
 		err = nil
 	}
 	response := &outboxpb.ClaimEpochResponse{ArchivedGeneration: archived}
-	if err != nil || archived > request.HeadGeneration || !hasEpochs {
+	if err != nil || archived > request.HeadGeneration || !hasEpochs || request.IsReadOnly {
 		return response, err
 	}
 	lastEpoch, err := history.FindLastEpoch(ctx)

@@ -6,8 +6,11 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/outbox/upgrade"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -93,11 +96,17 @@ func (m *sequencerMember) commitEpochStart(term uint64) error {
 	}
 	head := m.cuts.GetHead()
 	draft := sequencer.NewDraft(head.Cut, head.SchemaIndex.Schema, head.Lineage)
-	draft.BeginEpoch(epoch, rand.Uint64())
+	// Format version 3 has no epochs, so old disks would use numbers again. Only a running node of that version justifies
+	// this risk. One that is down is refused until it is upgraded.
+	if head.FormatVersion < format.V4 && !upgrade.IsOutdatedNodeRunning(m.ctx, m.node) {
+		draft.UpgradeFormat(format.Current, rand.Uint64())
+	} else {
+		draft.BeginEpoch(epoch, rand.Uint64())
+	}
 	if err := m.commitCut(term, draft.Cut); err != nil {
 		return err
 	}
 	m.node.Logger.Info("continuing after a cold start",
-		"epoch", epoch, "parent_generation", head.Generation, "generation", draft.Cut.Generation)
+		"epoch", lineage.GetEpoch(draft.Cut.Generation), "parent_generation", head.Generation, "generation", draft.Cut.Generation)
 	return nil
 }

@@ -29,8 +29,10 @@ type ClaimEpochRequest struct {
 	HistoryId      uint64 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	HeadGeneration uint64 `protobuf:"varint,2,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
 	FormatVersion  uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only read the archive, and claim nothing.
+	IsReadOnly    bool `protobuf:"varint,4,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClaimEpochRequest) Reset() {
@@ -84,11 +86,18 @@ func (x *ClaimEpochRequest) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *ClaimEpochRequest) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
+}
+
 type ClaimEpochResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The newest archived generation of any set, or 0.
 	ArchivedGeneration uint64 `protobuf:"varint,1,opt,name=archived_generation,json=archivedGeneration,proto3" json:"archived_generation,omitempty"`
-	// 0 if archived_generation is above head_generation, or format_version has no epochs.
+	// 0 if archived_generation is above head_generation, format_version has no epochs, or the request is_read_only.
 	Epoch         uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2027,12 +2036,14 @@ var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x1egoogle/protobuf/duration.proto\"\x82\x01\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x1egoogle/protobuf/duration.proto\"\xa4\x01\n" +
 	"\x11ClaimEpochRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12%\n" +
-	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"[\n" +
+	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\x12 \n" +
+	"\fis_read_only\x18\x04 \x01(\bR\n" +
+	"isReadOnly\"[\n" +
 	"\x12ClaimEpochResponse\x12/\n" +
 	"\x13archived_generation\x18\x01 \x01(\x04R\x12archivedGeneration\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x17\n" +

@@ -64,6 +64,7 @@ func TestStoredDataOpensWhole(t *testing.T) {
 			require.EqualExportedValues(t, expected, c.readCustomers(sessionToken))
 			c.checkBackfills(ended, open)
 			waitForFormatVersion(t, c.processes, format.Current)
+			c.checkFirstCutBeginsAnEpoch()
 			c.checkReleasedHostIsRefused(installedPath, commit)
 			require.EqualExportedValues(t, expected, c.readCustomers(sessionToken))
 			for _, spec := range config.ListNodes() {
@@ -71,6 +72,17 @@ func TestStoredDataOpensWhole(t *testing.T) {
 			}
 		})
 	}
+}
+
+// checkFirstCutBeginsAnEpoch requires that the cold start made no cut of the old format. The disks may as well have been
+// rolled back from an upgraded cluster, which has used the numbers after their head.
+func (c *storedCluster) checkFirstCutBeginsAnEpoch() {
+	var logs strings.Builder
+	for _, spec := range c.processes.Config.ListOutboxNodes() {
+		logs.WriteString(readLog(c.t, c.processes, spec.Name))
+	}
+	require.Regexp(c.t, `continuing after a cold start.* epoch=1 `, logs.String())
+	require.NotRegexp(c.t, `continuing after a cold start.* epoch=0 `, logs.String())
 }
 
 // runWithFile runs a command of the release whose last argument is a file with content.

@@ -15,7 +15,7 @@ const restoreAdvice = "Put the right disks back on outbox set 0, or run genpin r
 //
 // After a cold start the sequencer may have old disks, and cannot tell. Its first cut therefore waits until
 //   - a coordinator has reported the replicas' generations,
-//   - a member has read the backup location, and claimed an epoch there, and
+//   - a member has claimed an epoch in the backup location, the others have read it or failed to, and
 //   - neither of them, nor a node of another set, has a generation above the head.
 //
 // No timeout replaces either report. Until that cut nothing new is exposed, so putting the right disks back undoes a
@@ -70,7 +70,7 @@ func (c *HeadCheck) RecordPeerHead(head *outboxpb.Cut, headLineage lineage.Linea
 	return apierror.New(apierror.HistoryMismatch, "this node has seen %s. Restart it", cause)
 }
 
-// RecordClaim adds the first answer from the backup location.
+// RecordClaim adds the claimed epoch, and the newest archived generation that any member sees.
 func (c *HeadCheck) RecordClaim(head *outboxpb.Cut, claim *outboxpb.ClaimEpochResponse) {
 	c.claim = claim
 	c.locationFailure = nil

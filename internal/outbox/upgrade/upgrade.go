@@ -7,6 +7,8 @@ package upgrade
 import (
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,7 +56,7 @@ func (r *Raiser) Run(ctx context.Context) error {
 			r.blockers.Store(nil)
 			continue
 		}
-		blockers := r.pollNodes(ctx)
+		blockers := pollNodes(ctx, r.Node)
 		r.blockers.Store(&blockers)
 		if len(blockers) == 0 {
 			r.raiseVersion(ctx)
@@ -84,17 +86,22 @@ func (r *Raiser) raiseVersion(ctx context.Context) {
 	r.Node.Logger.Info("raised the format version, because every node supports it", "format_version", format.Current)
 }
 
+// IsOutdatedNodeRunning reports whether a node answers that does not support format.Current.
+func IsOutdatedNodeRunning(ctx context.Context, n *node.Node) bool {
+	return slices.Contains(slices.Collect(maps.Values(pollNodes(ctx, n))), outdatedCause)
+}
+
 // pollNodes returns the cause for each node that is not known to support format.Current. It asks the nodes of the
 // cluster file, and they name their outdated callers, which include the nodes that this file lacks.
-func (r *Raiser) pollNodes(ctx context.Context) map[string]string {
+func pollNodes(ctx context.Context, n *node.Node) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	specs := r.Node.Config.ListNodes()
+	specs := n.Config.ListNodes()
 	responses := make([]*genpinv1.FormatSupport, len(specs))
 	errs := make([]error, len(specs))
 	var running sync.WaitGroup
 	for index, spec := range specs {
-		running.Go(func() { responses[index], errs[index] = r.fetchSupport(ctx, spec) })
+		running.Go(func() { responses[index], errs[index] = fetchSupport(ctx, n, spec) })
 	}
 	running.Wait()
 
@@ -112,8 +119,8 @@ func (r *Raiser) pollNodes(ctx context.Context) map[string]string {
 	return blockers
 }
 
-func (r *Raiser) fetchSupport(ctx context.Context, spec *cluster.Node) (*genpinv1.FormatSupport, error) {
-	connection, err := r.Node.DialNode(spec.Name, spec.Address)
+func fetchSupport(ctx context.Context, n *node.Node, spec *cluster.Node) (*genpinv1.FormatSupport, error) {
+	connection, err := n.DialNode(spec.Name, spec.Address)
 	if err != nil {
 		return nil, err
 	}
