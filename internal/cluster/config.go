@@ -63,6 +63,8 @@ type Config struct {
 	// process memory. Turn it on only for test clusters. See journal/fault-injection.md.
 	FaultInjection bool `yaml:"fault_injection,omitempty"`
 
+	// EmulatedLinks delay the traffic between sites, for a benchmark or a demonstration on one machine.
+	EmulatedLinks []EmulatedLink `yaml:"emulated_links,omitempty"`
 	// PreferredSite is where the leaders are while its members are fit. Without it they are nearest to a majority.
 	PreferredSite string `yaml:"preferred_site,omitempty"`
 

@@ -103,6 +103,7 @@ func (c *Config) validate() error {
 		c.validateGroups(),
 		c.validateNodes(),
 		c.validateSites(),
+		c.validateEmulatedLinks(),
 	}
 	for _, kind := range StoreKinds {
 		errs = append(errs, c.validateStore(kind))

@@ -1,4 +1,4 @@
-// Package fault injects disk, network, clock and process faults into one node.
+// Package fault injects disk, network, clock and process faults into one node, and emulates its links to other sites.
 //
 // A nil *Injector is the disabled state: its hooks return at once and its wrappers return their argument.
 // Every wait caused by a fault ends when the fault is lifted, and Close lifts every fault permanently.
@@ -25,6 +25,9 @@ const applyBurst = 10 * time.Millisecond
 type Injector struct {
 	faultpb.UnimplementedFaultServiceServer
 	process Process
+	// site and links, which is by the other site, are set by EmulateLinks.
+	site  string
+	links map[string]*link
 
 	mutex sync.Mutex
 	// changed is closed and replaced whenever settings changes.
@@ -45,6 +48,7 @@ type settings struct {
 	silenceTime      time.Time
 	blockedSenders   []string
 	blockedReceivers []string
+	slowSite         *faultpb.SlowSite
 	wallClockOffset  time.Duration
 	applyRate        float64
 	failpoints       map[string]*failpoint
@@ -98,6 +102,9 @@ func (s *settings) update(request *faultpb.SetFaultsRequest) {
 	}
 	if request.Partition != nil {
 		s.blockedSenders, s.blockedReceivers = request.Partition.BlockedSenders, request.Partition.BlockedReceivers
+	}
+	if request.SlowSite != nil {
+		s.slowSite = request.SlowSite
 	}
 	if request.WallClockOffset != nil {
 		s.wallClockOffset = request.WallClockOffset.AsDuration()

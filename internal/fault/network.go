@@ -41,17 +41,21 @@ type partitionedListener struct {
 	injector *Injector
 }
 
-// Dial calls dial to connect to the node named peer. During a partition from it, in either direction, it blocks.
-func (i *Injector) Dial(ctx context.Context, peer string, dial func() (net.Conn, error)) (net.Conn, error) {
+// Dial calls dial to connect to the node named peer at peerSite, over the emulated link to that site if there is one.
+// During a partition from the node, in either direction, it blocks.
+func (i *Injector) Dial(ctx context.Context, peer, peerSite string, dial func() (net.Conn, error)) (net.Conn, error) {
+	if i == nil {
+		return dial()
+	}
 	isBlocked := func(s *settings) bool {
 		return slices.Contains(s.blockedSenders, peer) || slices.Contains(s.blockedReceivers, peer)
 	}
-	if i != nil && !i.waitWhile(ctx.Done(), isBlocked) {
+	if !i.waitWhile(ctx.Done(), isBlocked) {
 		return nil, ctx.Err()
 	}
-	conn, err := dial()
-	if i == nil || err != nil {
-		return conn, err
+	conn, err := i.links[peerSite].connect(ctx, dial)
+	if err != nil {
+		return nil, err
 	}
 	wrapped := i.wrapConn(conn)
 	wrapped.peer.Store(&peer)

@@ -118,7 +118,7 @@ func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 		},
 		IsDirect: isDirectMethod,
 		Dial: func(ctx context.Context) (net.Conn, error) {
-			return d.faults.Dial(ctx, cmp.Or(target.name, target.address), func() (net.Conn, error) {
+			return d.faults.Dial(ctx, cmp.Or(target.name, target.address), d.findSite(target.name), func() (net.Conn, error) {
 				return d.network.Dial(ctx, target.address)
 			})
 		},
@@ -164,6 +164,14 @@ func (d *Dialer) prepareDialOptions(target dialTarget) []grpc.DialOption {
 		experimental.WithBufferPool(direct.BufferPool),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize), grpc.OnFinish(closeMisdirectedSocket)),
 	}
+}
+
+// findSite returns the site of the node with the given name, or "" if it has none or is unknown.
+func (d *Dialer) findSite(name string) string {
+	if spec := d.config.FindNode(name); spec != nil {
+		return spec.Site
+	}
+	return ""
 }
 
 // isDirectMethod selects the long-lived streams that carry a message for every generation or batch of reads.

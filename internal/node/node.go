@@ -80,7 +80,7 @@ type Node struct {
 	HTTP    *http.ServeMux
 	JSON    *runtime.ServeMux
 	Metrics *prometheus.Registry
-	// Faults is nil without fault injection; its hooks accept a nil receiver.
+	// Faults is nil without fault injection and emulated links; its hooks accept a nil receiver.
 	Faults            *fault.Injector
 	UnsafeSkipMembers []string
 
@@ -121,8 +121,14 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	}
 	handler := cmp.Or[slog.Handler](options.LogHandler, slog.NewTextHandler(os.Stderr, nil))
 	n.Logger = slog.New(handler).With("node", name)
-	if config.FaultInjection {
+	if config.FaultInjection || len(config.EmulatedLinks) > 0 {
 		n.Faults = fault.NewInjector(cmp.Or[fault.Process](options.Process, fault.SystemProcess{}))
+	}
+	if len(config.EmulatedLinks) > 0 {
+		n.Faults.EmulateLinks(spec.Site, config.EmulatedLinks)
+		n.Faults.RegisterLinkMetrics(n.Metrics)
+	}
+	if config.FaultInjection {
 		n.FS = fault.NewFS(n.FS, n.Faults)
 	}
 	if err := n.loadSecurity(); err != nil {
@@ -138,7 +144,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	n.GRPC = n.newGRPCServer()
 	genpinv1.RegisterFormatServiceServer(n.GRPC, &n.formatGuard)
 	n.HTTP, n.JSON = n.newHTTPMuxes()
-	if n.Faults != nil {
+	if config.FaultInjection {
 		faultpb.RegisterFaultServiceServer(n.GRPC, n.Faults)
 	}
 	n.health.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)

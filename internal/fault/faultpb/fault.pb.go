@@ -99,8 +99,10 @@ type SetFaultsRequest struct {
 	SendDelay *durationpb.Duration `protobuf:"bytes,9,opt,name=send_delay,json=sendDelay,proto3" json:"send_delay,omitempty"`
 	// Holds back what the node sends on the connections that clients have open now. New ones work.
 	SilenceClientConnections bool `protobuf:"varint,10,opt,name=silence_client_connections,json=silenceClientConnections,proto3" json:"silence_client_connections,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// Replaces the slow site; an empty message lifts it.
+	SlowSite      *SlowSite `protobuf:"bytes,11,opt,name=slow_site,json=slowSite,proto3" json:"slow_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetFaultsRequest) Reset() {
@@ -203,6 +205,76 @@ func (x *SetFaultsRequest) GetSilenceClientConnections() bool {
 	return false
 }
 
+func (x *SetFaultsRequest) GetSlowSite() *SlowSite {
+	if x != nil {
+		return x.SlowSite
+	}
+	return nil
+}
+
+// SlowSite degrades the emulated_links of one site. It applies to the connections that this node opens, so it is
+// set on the nodes of every site.
+type SlowSite struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Site           string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	AddedRoundTrip *durationpb.Duration   `protobuf:"bytes,2,opt,name=added_round_trip,json=addedRoundTrip,proto3" json:"added_round_trip,omitempty"`
+	// Replaces the bandwidth of the links, unless it is 0.
+	MegabitsPerSecond float64 `protobuf:"fixed64,3,opt,name=megabits_per_second,json=megabitsPerSecond,proto3" json:"megabits_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SlowSite) Reset() {
+	*x = SlowSite{}
+	mi := &file_fault_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlowSite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlowSite) ProtoMessage() {}
+
+func (x *SlowSite) ProtoReflect() protoreflect.Message {
+	mi := &file_fault_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlowSite.ProtoReflect.Descriptor instead.
+func (*SlowSite) Descriptor() ([]byte, []int) {
+	return file_fault_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SlowSite) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SlowSite) GetAddedRoundTrip() *durationpb.Duration {
+	if x != nil {
+		return x.AddedRoundTrip
+	}
+	return nil
+}
+
+func (x *SlowSite) GetMegabitsPerSecond() float64 {
+	if x != nil {
+		return x.MegabitsPerSecond
+	}
+	return 0
+}
+
 // NetworkPartition holds traffic back without closing or refusing connections, like lost packets.
 // Setting it on one side is enough. Clients are not affected.
 type NetworkPartition struct {
@@ -217,7 +289,7 @@ type NetworkPartition struct {
 
 func (x *NetworkPartition) Reset() {
 	*x = NetworkPartition{}
-	mi := &file_fault_proto_msgTypes[1]
+	mi := &file_fault_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +301,7 @@ func (x *NetworkPartition) String() string {
 func (*NetworkPartition) ProtoMessage() {}
 
 func (x *NetworkPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_fault_proto_msgTypes[1]
+	mi := &file_fault_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +314,7 @@ func (x *NetworkPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NetworkPartition.ProtoReflect.Descriptor instead.
 func (*NetworkPartition) Descriptor() ([]byte, []int) {
-	return file_fault_proto_rawDescGZIP(), []int{1}
+	return file_fault_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *NetworkPartition) GetBlockedSenders() []string {
@@ -272,7 +344,7 @@ type Failpoint struct {
 
 func (x *Failpoint) Reset() {
 	*x = Failpoint{}
-	mi := &file_fault_proto_msgTypes[2]
+	mi := &file_fault_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +356,7 @@ func (x *Failpoint) String() string {
 func (*Failpoint) ProtoMessage() {}
 
 func (x *Failpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_fault_proto_msgTypes[2]
+	mi := &file_fault_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +369,7 @@ func (x *Failpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failpoint.ProtoReflect.Descriptor instead.
 func (*Failpoint) Descriptor() ([]byte, []int) {
-	return file_fault_proto_rawDescGZIP(), []int{2}
+	return file_fault_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Failpoint) GetName() string {
@@ -333,7 +405,7 @@ type SetFaultsResponse struct {
 
 func (x *SetFaultsResponse) Reset() {
 	*x = SetFaultsResponse{}
-	mi := &file_fault_proto_msgTypes[3]
+	mi := &file_fault_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +417,7 @@ func (x *SetFaultsResponse) String() string {
 func (*SetFaultsResponse) ProtoMessage() {}
 
 func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_fault_proto_msgTypes[3]
+	mi := &file_fault_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +430,7 @@ func (x *SetFaultsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetFaultsResponse.ProtoReflect.Descriptor instead.
 func (*SetFaultsResponse) Descriptor() ([]byte, []int) {
-	return file_fault_proto_rawDescGZIP(), []int{3}
+	return file_fault_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetFaultsResponse) GetReachCounts() map[string]uint64 {
@@ -379,7 +451,7 @@ var File_fault_proto protoreflect.FileDescriptor
 
 const file_fault_proto_rawDesc = "" +
 	"\n" +
-	"\vfault.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\xbf\x04\n" +
+	"\vfault.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\xf1\x04\n" +
 	"\x10SetFaultsRequest\x12\x1b\n" +
 	"\tclear_all\x18\x01 \x01(\bR\bclearAll\x12 \n" +
 	"\tdisk_full\x18\x02 \x01(\bH\x00R\bdiskFull\x88\x01\x01\x12&\n" +
@@ -395,12 +467,17 @@ const file_fault_proto_rawDesc = "" +
 	"\n" +
 	"send_delay\x18\t \x01(\v2\x19.google.protobuf.DurationR\tsendDelay\x12<\n" +
 	"\x1asilence_client_connections\x18\n" +
-	" \x01(\bR\x18silenceClientConnectionsB\f\n" +
+	" \x01(\bR\x18silenceClientConnections\x120\n" +
+	"\tslow_site\x18\v \x01(\v2\x13.genpin.v1.SlowSiteR\bslowSiteB\f\n" +
 	"\n" +
 	"_disk_fullB\x0f\n" +
 	"\r_sync_stalledB\r\n" +
 	"\v_apply_rateB\x13\n" +
-	"\x11_disk_nearly_full\"h\n" +
+	"\x11_disk_nearly_full\"\x93\x01\n" +
+	"\bSlowSite\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12C\n" +
+	"\x10added_round_trip\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x0eaddedRoundTrip\x12.\n" +
+	"\x13megabits_per_second\x18\x03 \x01(\x01R\x11megabitsPerSecond\"h\n" +
 	"\x10NetworkPartition\x12'\n" +
 	"\x0fblocked_senders\x18\x01 \x03(\tR\x0eblockedSenders\x12+\n" +
 	"\x11blocked_receivers\x18\x02 \x03(\tR\x10blockedReceivers\"r\n" +
@@ -436,30 +513,33 @@ func file_fault_proto_rawDescGZIP() []byte {
 }
 
 var file_fault_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_fault_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_fault_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_fault_proto_goTypes = []any{
 	(FailpointAction)(0),        // 0: genpin.v1.FailpointAction
 	(*SetFaultsRequest)(nil),    // 1: genpin.v1.SetFaultsRequest
-	(*NetworkPartition)(nil),    // 2: genpin.v1.NetworkPartition
-	(*Failpoint)(nil),           // 3: genpin.v1.Failpoint
-	(*SetFaultsResponse)(nil),   // 4: genpin.v1.SetFaultsResponse
-	nil,                         // 5: genpin.v1.SetFaultsResponse.ReachCountsEntry
-	(*durationpb.Duration)(nil), // 6: google.protobuf.Duration
+	(*SlowSite)(nil),            // 2: genpin.v1.SlowSite
+	(*NetworkPartition)(nil),    // 3: genpin.v1.NetworkPartition
+	(*Failpoint)(nil),           // 4: genpin.v1.Failpoint
+	(*SetFaultsResponse)(nil),   // 5: genpin.v1.SetFaultsResponse
+	nil,                         // 6: genpin.v1.SetFaultsResponse.ReachCountsEntry
+	(*durationpb.Duration)(nil), // 7: google.protobuf.Duration
 }
 var file_fault_proto_depIdxs = []int32{
-	2, // 0: genpin.v1.SetFaultsRequest.partition:type_name -> genpin.v1.NetworkPartition
-	6, // 1: genpin.v1.SetFaultsRequest.wall_clock_offset:type_name -> google.protobuf.Duration
-	3, // 2: genpin.v1.SetFaultsRequest.failpoints:type_name -> genpin.v1.Failpoint
-	6, // 3: genpin.v1.SetFaultsRequest.send_delay:type_name -> google.protobuf.Duration
-	0, // 4: genpin.v1.Failpoint.action:type_name -> genpin.v1.FailpointAction
-	5, // 5: genpin.v1.SetFaultsResponse.reach_counts:type_name -> genpin.v1.SetFaultsResponse.ReachCountsEntry
-	1, // 6: genpin.v1.FaultService.SetFaults:input_type -> genpin.v1.SetFaultsRequest
-	4, // 7: genpin.v1.FaultService.SetFaults:output_type -> genpin.v1.SetFaultsResponse
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 0: genpin.v1.SetFaultsRequest.partition:type_name -> genpin.v1.NetworkPartition
+	7, // 1: genpin.v1.SetFaultsRequest.wall_clock_offset:type_name -> google.protobuf.Duration
+	4, // 2: genpin.v1.SetFaultsRequest.failpoints:type_name -> genpin.v1.Failpoint
+	7, // 3: genpin.v1.SetFaultsRequest.send_delay:type_name -> google.protobuf.Duration
+	2, // 4: genpin.v1.SetFaultsRequest.slow_site:type_name -> genpin.v1.SlowSite
+	7, // 5: genpin.v1.SlowSite.added_round_trip:type_name -> google.protobuf.Duration
+	0, // 6: genpin.v1.Failpoint.action:type_name -> genpin.v1.FailpointAction
+	6, // 7: genpin.v1.SetFaultsResponse.reach_counts:type_name -> genpin.v1.SetFaultsResponse.ReachCountsEntry
+	1, // 8: genpin.v1.FaultService.SetFaults:input_type -> genpin.v1.SetFaultsRequest
+	5, // 9: genpin.v1.FaultService.SetFaults:output_type -> genpin.v1.SetFaultsResponse
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_fault_proto_init() }
@@ -474,7 +554,7 @@ func file_fault_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_fault_proto_rawDesc), len(file_fault_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
