@@ -150,6 +150,10 @@ func (r *run) runSteps(ctx context.Context, report func(*Result)) error {
 		if err != nil {
 			return err
 		}
+		if !result.IsValid {
+			r.options.Logger.Warn("the run is invalid, because the generator sent its reads late",
+				"schedule_lag_p99_ms", result.ScheduleLagP99Ms, "limit", maxScheduleLag)
+		}
 		report(result)
 		if result.ViolationCount > 0 || len(result.Failures) > 0 {
 			return fmt.Errorf("%d violations and %d failures with seed %d", result.ViolationCount, len(result.Failures), result.Seed)
@@ -195,16 +199,17 @@ func (r *run) startBackgroundTasks(ctx context.Context) (stop func()) {
 	repeat(func() { r.mesh.SendUpdate(ctx, r.checker.ExportUpdate()) })
 	repeat(r.writer.measureVisibility)
 	// The watch ends with an error while no gateway serves. Reads report that, so it is only restarted.
-	repeat(func() { _ = r.Client.WatchGenerations(ctx, r.recordPublication) })
+	for index, site := range r.Sites {
+		recordPublication := func(generation uint64) {
+			r.checker.RecordPublication(generation)
+			r.writer.recordPublication(index, generation)
+		}
+		repeat(func() { _ = site.client.WatchGenerations(ctx, recordPublication) })
+	}
 	return func() {
 		cancel()
 		tasks.Wait()
 	}
-}
-
-func (r *run) recordPublication(generation uint64) {
-	r.checker.RecordPublication(generation)
-	r.writer.recordPublication(generation)
 }
 
 // waitUntil polls condition, and reports whether it became true within timeout.

@@ -31,7 +31,8 @@ func (s *Step) GetLeaseRemaining(lease Lease) time.Duration { return lease.Expir
 
 // GetGenerations returns the highest generations that this worker has seen acknowledged and published.
 func (s *Step) GetGenerations() (acknowledged, published uint64) {
-	return s.run.checker.GetAcknowledgedGeneration(), s.run.writer.published.Load()
+	_, published = s.run.writer.getPublished()
+	return s.run.checker.GetAcknowledgedGeneration(), published
 }
 
 // ExpectErrors declares which failed reads are expected from now on; nil expects none. They still count
@@ -89,9 +90,6 @@ func (s *Step) MeasureRSS(ctx context.Context, nodes []*cluster.Node) map[string
 func (s *Step) SetFigure(name string, value float64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.share.Figures == nil {
-		s.share.Figures = map[string]float64{}
-	}
 	s.share.Figures[name] = value
 }
 

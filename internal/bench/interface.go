@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
@@ -41,14 +42,17 @@ type readClient interface {
 	Close() error
 }
 
-func (t *target) openReadClient() (readClient, error) {
+func (t *target) openReadClient(site *Site) (readClient, error) {
+	if site.Network != nil && t.readInterface != profile.InterfaceStream {
+		return nil, fmt.Errorf("interface is %q: expected %q with emulated_links", t.readInterface, profile.InterfaceStream)
+	}
 	switch t.readInterface {
 	case profile.InterfaceUnary:
 		return t.openUnaryClient()
 	case profile.InterfaceHTTP:
 		return t.openHTTPClient(), nil
 	}
-	return client.New(t.ClientOptions)
+	return client.New(site.options)
 }
 
 // callingClient makes one call for each read, to a random gateway. Like a generated client, it does not retry.

@@ -74,7 +74,7 @@ func (r *run) appendInitialData(ctx context.Context, stallTimer *time.Timer) err
 	group, ctx := errgroup.WithContext(ctx)
 	for stream := range streamCount {
 		group.Go(func() error {
-			producer, err := r.openProducer(ctx, "load", r.options.WorkerIndex*(maxLoadStreamCount+1)+stream)
+			producer, err := r.openProducer(ctx, r.Client, "load", r.options.WorkerIndex*(maxLoadStreamCount+1)+stream)
 			if err != nil {
 				return err
 			}

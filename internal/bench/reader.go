@@ -14,6 +14,7 @@ import (
 	"github.com/bilmora/genpin/internal/bench/check"
 	"github.com/bilmora/genpin/internal/bench/control"
 	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/bench/stats"
 )
 
 const (
@@ -38,6 +39,8 @@ type Read struct {
 	SessionGeneration uint64
 	MaxStaleness      time.Duration
 	Timeout           time.Duration
+	// Site is the index in Step.Sites of the site whose client sends the read.
+	Site int
 
 	pageToken  string
 	isReadBack bool
@@ -58,6 +61,12 @@ type Outcome struct {
 // session is the newest position of one session. The pacer reads it, and so must not wait for a lock.
 type session struct{ position atomic.Pointer[position] }
 
+// siteTokens has the sessions and leases of the clients at one site.
+type siteTokens struct {
+	sessions [sessionCount]session
+	leases   leaseList
+}
+
 // reader sends one step's reads and gives their outcomes to the checker and the recorder.
 type reader struct {
 	run      *run
@@ -70,8 +79,8 @@ type reader struct {
 	isErrorExpected atomic.Pointer[func(Outcome) bool]
 	observer        atomic.Pointer[func(Outcome)]
 
-	sessions [sessionCount]session
-	leases   leaseList
+	// tokens is by site.
+	tokens []siteTokens
 }
 
 // sentRead is the state of a read until its outcome. It is pooled, because garbage collections delay reads.
@@ -124,7 +133,7 @@ func (s *sentRead) handleResponse(encodedResponse []byte, err error) {
 	outcome := Outcome{Read: s.read, Lease: s.read.Lease}
 	if err == nil {
 		outcome.Answer, outcome.Lease.Lease = r.run.checker.RecordAnswer(&s.checked, encodedResponse)
-		r.run.writer.recordPublication(outcome.Answer.Generation)
+		r.run.writer.recordPublication(s.read.Site, outcome.Answer.Generation)
 	} else {
 		outcome.Err = apierror.FromError(err)
 		r.run.checker.RecordError(&s.checked, string(outcome.Err.Reason), outcome.Err.Metadata)
@@ -136,9 +145,9 @@ func (s *sentRead) handleResponse(encodedResponse []byte, err error) {
 	s.onOutcome(outcome)
 }
 
-// sendReads sends reads together, through a random client.
-func (r *reader) sendReads(reads ...client.EncodedRead) {
-	clients := *r.run.readClients.Load()
+// sendReads sends reads together, through a random client of a site.
+func (r *reader) sendReads(site int, reads ...client.EncodedRead) {
+	clients := *r.run.Sites[site].readClients.Load()
 	clients[rand.IntN(len(clients))].GetEncodedContexts(reads...)
 }
 
@@ -154,8 +163,9 @@ func (r *reader) sendNextPage(previous Outcome) {
 	page := Read{
 		Query: previous.Read.Query.GetNextPage(previous.Answer.StepCount),
 		Lease: previous.getLease(), Timeout: previous.Read.Timeout, pageToken: string(previous.Answer.NextPageToken), isReadBack: previous.Read.isReadBack,
+		Site: previous.Read.Site,
 	}
-	r.sendReads(r.prepareRead(page, r.run.getTime(), func(outcome Outcome) {
+	r.sendReads(page.Site, r.prepareRead(page, r.run.getTime(), func(outcome Outcome) {
 		if outcome.Err != nil {
 			r.recorder.recordPageError(r.run.getTime(), outcome.Err, r.isExpected(outcome))
 		}
@@ -165,7 +175,7 @@ func (r *reader) sendNextPage(previous Outcome) {
 // sendAndWait sends one read, and returns within read.Timeout. Of the tokens, the outcome has only the lease's.
 func (r *reader) sendAndWait(read Read) Outcome {
 	outcomes := make(chan Outcome, 1)
-	r.sendReads(r.prepareRead(read, r.run.getTime(), func(outcome Outcome) {
+	r.sendReads(read.Site, r.prepareRead(read, r.run.getTime(), func(outcome Outcome) {
 		outcome.Lease = outcome.getLease()
 		outcomes <- outcome
 	}))
@@ -177,20 +187,23 @@ func (r *reader) isExpected(outcome Outcome) bool {
 	return isExpected != nil && *isExpected != nil && (*isExpected)(outcome)
 }
 
-// generateReads sends reads of the profile's mix on the schedule of pace. Those that are due together share a message.
+// generateReads sends reads of the profile's mix on the schedule of pace. Those that are due together share a message,
+// and the sites take turns at sending one.
 func (r *reader) generateReads(ctx context.Context, pace pacer, startTime time.Duration) {
 	random := r.run.dataset.NewRandom(uint64(pace.random), 0)
 	var batch []client.EncodedRead
+	site := 0
 	sendBatch := func() {
 		if len(batch) > 0 {
-			r.sendReads(batch...)
+			r.sendReads(site, batch...)
+			site = (site + 1) % len(r.tokens)
 			batch = batch[:0]
 		}
 	}
 	defer sendBatch()
 	pace.beforeSleep = sendBatch
 	pace.run(startTime, func(scheduledAt time.Duration) {
-		read, session := r.drawRead(&random, scheduledAt)
+		read, session := r.drawRead(&random, site, scheduledAt)
 		sentAt := r.run.getTime()
 		if r.control != nil {
 			r.sendControlRead(ctx, read, scheduledAt, sentAt)
@@ -208,22 +221,25 @@ func (r *reader) recordOutcome(outcome Outcome, session *session, scheduledAt, s
 		(*observer)(outcome)
 	}
 	now := scheduledAt + outcome.Latency
+	measured := measuredRead{read: &outcome.Read, scheduledAt: scheduledAt, sentAt: sentAt, endedAt: now}
 	if outcome.Err != nil {
-		r.recorder.recordRead(scheduledAt, sentAt, now, outcome.Err, r.isExpected(outcome))
+		r.recorder.recordRead(measured, outcome.Err, r.isExpected(outcome))
 		return
 	}
-	r.recorder.recordRead(scheduledAt, sentAt, now, nil, false)
+	isFresh := outcome.Answer.HasStaleness && outcome.Answer.Staleness <= stats.MaxAvailableStaleness
+	measured.isStale = outcome.Read.Lease.Generation == 0 && !isFresh
+	r.recorder.recordRead(measured, nil, false)
 	if outcome.Read.Lease.Generation == 0 && len(outcome.Answer.LeaseToken) > 0 {
-		r.leases.keepLease(&outcome, now)
+		r.tokens[outcome.Read.Site].leases.keepLease(&outcome, now)
 	}
 	if session != nil {
 		session.advance(&outcome.Answer)
 	}
 }
 
-func (r *reader) drawRead(random *source.Random, now time.Duration) (Read, *session) {
+func (r *reader) drawRead(random *source.Random, site int, now time.Duration) (Read, *session) {
 	mix := &r.run.options.Profile.ReadMix
-	read := Read{Query: r.run.dataset.DrawQuery(random), Timeout: mix.Timeout}
+	read := Read{Query: r.run.dataset.DrawQuery(random), Timeout: mix.Timeout, Site: site}
 	read.Query.OmitText = mix.OmitText
 	read.Query.HasKey = mix.KeyShare > 0 && random.Float64() < mix.KeyShare
 	read.Query.HasPredicates = mix.PredicateShare > 0 && random.Float64() < mix.PredicateShare
@@ -233,22 +249,31 @@ func (r *reader) drawRead(random *source.Random, now time.Duration) (Read, *sess
 	if mix.ReverseShare > 0 && random.Float64() < mix.ReverseShare {
 		read.Query = r.run.dataset.DrawReverseQuery(read.Query.Customer, random)
 	}
+	tokens := &r.tokens[site]
+	if siteCount := len(r.tokens); siteCount > 1 && random.Float64() < mix.RemoteTokenShare {
+		tokens = &r.tokens[(site+1+random.IntN(siteCount-1))%siteCount]
+	}
+	hasSession := false
 	switch uniform, detail := random.Float64(), random.Float64(); {
 	case uniform < mix.LeaseShare:
-		read.Lease = r.leases.selectLease(now, mix.MaxLeaseAge, detail)
+		read.Lease = tokens.leases.selectLease(now, mix.MaxLeaseAge, detail)
 	case uniform < mix.LeaseShare+mix.FilterShare:
 		read.Query.HasFilter = true
 	case uniform < mix.LeaseShare+mix.FilterShare+mix.BoundedShare:
 		read.MaxStaleness = mix.MaxStaleness
-	case detail < mix.SessionShare:
-		selected := &r.sessions[random.IntN(sessionCount)]
-		if newest := selected.position.Load(); newest != nil {
-			read.SessionToken = newest.SessionToken
-			read.SessionGeneration = newest.Generation
-		}
-		return read, selected
+		hasSession = detail < mix.BoundedSessionShare
+	default:
+		hasSession = detail < mix.SessionShare
 	}
-	return read, nil
+	if !hasSession {
+		return read, nil
+	}
+	selected := &tokens.sessions[random.IntN(sessionCount)]
+	if newest := selected.position.Load(); newest != nil {
+		read.SessionToken = newest.SessionToken
+		read.SessionGeneration = newest.Generation
+	}
+	return read, selected
 }
 
 func (s *session) advance(answer *check.Answer) {
@@ -264,10 +289,11 @@ func (s *session) advance(answer *check.Answer) {
 }
 
 func (r *reader) sendControlRead(ctx context.Context, read Read, scheduledAt, sentAt time.Duration) {
+	measured := measuredRead{read: &read, scheduledAt: scheduledAt, sentAt: sentAt}
 	select {
 	case r.controlPermits <- struct{}{}:
 	default:
-		r.recorder.recordRead(scheduledAt, sentAt, sentAt, apierror.New(apierror.Overloaded, "%d control reads are in flight", maxControlReads), false)
+		r.recorder.recordRead(measured, apierror.New(apierror.Overloaded, "%d control reads are in flight", maxControlReads), false)
 		return
 	}
 	r.inFlight.Go(func() {
@@ -275,7 +301,8 @@ func (r *reader) sendControlRead(ctx context.Context, read Read, scheduledAt, se
 		ctx, cancel := context.WithTimeout(ctx, read.Timeout)
 		defer cancel()
 		response, oldestGeneration, err := r.control.Read(ctx, r.run.dataset.BuildRequest(read.Query))
-		if r.recorder.recordRead(scheduledAt, sentAt, r.run.getTime(), err, false); err == nil {
+		measured.endedAt = r.run.getTime()
+		if r.recorder.recordRead(measured, err, false); err == nil {
 			encodedResponse, _ := response.MarshalVT() // a failure shows as a mixed answer
 			r.run.checker.RecordUnpinnedAnswer(read.Query, encodedResponse, oldestGeneration)
 		}

@@ -23,26 +23,42 @@ type recorder struct {
 
 	mutex          sync.Mutex
 	timeline       stats.Timeline
+	siteReads      []stats.SiteReads
 	errors         map[string]ErrorSummary
 	lastAnswerTime time.Duration
 }
 
-func newRecorder(startTime time.Duration) *recorder {
-	return &recorder{startTime: startTime, lastAnswerTime: startTime, errors: map[string]ErrorSummary{}}
+func newRecorder(startTime time.Duration, siteCount int) *recorder {
+	return &recorder{
+		startTime: startTime, lastAnswerTime: startTime, errors: map[string]ErrorSummary{},
+		siteReads: make([]stats.SiteReads, siteCount),
+	}
 }
 
-func (r *recorder) recordRead(scheduledAt, sentAt, now time.Duration, err error, isExpected bool) {
+// measuredRead is a read of the load that has ended. Its times are on the run's clock.
+type measuredRead struct {
+	read                         *Read
+	scheduledAt, sentAt, endedAt time.Duration
+	// isStale is set for an answer without a lease whose staleness is unknown or above stats.MaxAvailableStaleness.
+	isStale bool
+}
+
+func (r *recorder) recordRead(measured measuredRead, err error, isExpected bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	interval := r.timeline.GetInterval(scheduledAt - r.startTime)
-	interval.ScheduleLag.Add(sentAt - scheduledAt)
-	if err != nil {
-		interval.Reads.Add(stats.Infinite)
+	offset := measured.scheduledAt - r.startTime
+	interval := r.timeline.GetInterval(offset)
+	interval.ScheduleLag.Add(measured.sentAt - measured.scheduledAt)
+	latency := measured.endedAt - measured.scheduledAt
+	if err == nil {
+		r.endGapLocked(measured.endedAt)
+	} else {
+		latency = stats.Infinite
 		r.addErrorLocked(interval, err, isExpected)
-		return
 	}
-	interval.Reads.Add(now - scheduledAt)
-	r.endGapLocked(now)
+	interval.Reads.Add(latency)
+	isLocal := measured.read.Lease.Generation != 0 || measured.read.MaxStaleness > 0
+	r.siteReads[measured.read.Site].Add(offset, latency, isLocal, measured.isStale)
 }
 
 func (r *recorder) endGapLocked(now time.Duration) {

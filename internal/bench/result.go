@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"net"
 	"time"
@@ -10,7 +11,11 @@ import (
 	"github.com/bilmora/genpin/internal/bench/stats"
 )
 
-const maxReportedViolations = 20
+const (
+	maxReportedViolations = 20
+	// maxScheduleLag is the p99 of the generator's lag above which a run is invalid.
+	maxScheduleLag = 5 * time.Millisecond
+)
 
 // workerResult is one worker's share of a Result.
 type workerResult struct {
@@ -24,9 +29,13 @@ type workerResult struct {
 	GeneratorCPU  time.Duration
 	StealTime     time.Duration
 	Failures      []string
+	// SiteReads is by index in Step.Sites, and ClientLinkBytes by receiving site.
+	SiteReads       []stats.SiteReads
+	ClientLinkBytes map[string]float64
 	// Only worker 0 sets these.
-	Usage   clusterUsage
-	Figures map[string]float64
+	FaultPeriods []FaultPeriod
+	Usage        clusterUsage
+	Figures      map[string]float64
 }
 
 // Usage is the mean CPU use and the summed peak resident memory of some processes.
@@ -57,6 +66,11 @@ type Result struct {
 	Errors      map[string]ErrorSummary `json:"errors,omitempty"`
 	Figures     map[string]float64      `json:"figures,omitempty"`
 	UsageByRole map[string]Usage        `json:"usage_by_role"`
+	Sites       map[string]SiteResult   `json:"sites,omitempty"`
+
+	BytesBetweenSitesPerSecond float64 `json:"bytes_between_sites_per_second,omitempty"`
+	LogBytesPerSecond          float64 `json:"log_bytes_per_second,omitempty"`
+	LogCopiesPerSite           float64 `json:"log_copies_per_site,omitempty"`
 
 	Profile              string  `json:"profile"`
 	Seed                 uint64  `json:"seed"`
@@ -66,6 +80,7 @@ type Result struct {
 	TargetReadsPerSecond float64 `json:"target_reads_per_second"`
 	GeneratorCores       float64 `json:"generator_cores"`
 	ScheduleLagP99Ms     float64 `json:"schedule_lag_p99_ms"`
+	IsValid              bool    `json:"is_valid"`
 	RoundTripP99Ms       float64 `json:"round_trip_p99_ms,omitempty"`
 
 	ReadsPerSecond       float64 `json:"reads_per_second"`
@@ -74,6 +89,9 @@ type Result struct {
 	ReadP99Ms            float64 `json:"read_p99_ms"`
 	ReadP999Ms           float64 `json:"read_p999_ms"`
 	SlowestReadMs        float64 `json:"slowest_read_ms"`
+	LocalReadP99Ms       float64 `json:"local_read_p99_ms"`
+	DefaultReadP99Ms     float64 `json:"default_read_p99_ms"`
+	UnavailableSeconds   float64 `json:"unavailable_seconds"`
 	VisibilityP50Ms      float64 `json:"visibility_p50_ms"`
 	VisibilityP99Ms      float64 `json:"visibility_p99_ms"`
 	ErrorCount           int     `json:"error_count"`
@@ -107,8 +125,9 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 	result := &Result{
 		Profile: options.Profile.Name, Seed: options.Seed, WorkerCount: len(shares), TargetReadsPerSecond: s.rate,
 		LoadSeconds: round(s.run.loadDuration.Seconds()), DurationSeconds: round(seconds), PeakRSSBytes: first.Usage.PeakRSSBytes,
-		Figures: first.Figures, Errors: map[string]ErrorSummary{}, ViolationsByPromise: map[string]int{},
+		Figures: map[string]float64{}, Errors: map[string]ErrorSummary{}, ViolationsByPromise: map[string]int{},
 	}
+	maps.Copy(result.Figures, first.Figures)
 	var (
 		timeline     stats.Timeline
 		roundTrips   stats.Histogram
@@ -134,6 +153,8 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 	result.ErrorCount, result.UnexpectedErrorCount, result.WarmUpErrorCount = total.ErrorCount, total.UnexpectedErrorCount, timeline.WarmUp.ErrorCount
 	result.ScheduleLagP99Ms, result.RoundTripP99Ms = getQuantileMs(&total.ScheduleLag, 0.99), getQuantileMs(&roundTrips, 0.99)
 	result.GeneratorCores = round(generatorCPU.Seconds() / seconds)
+	result.IsValid = total.ScheduleLag.GetQuantile(0.99) <= maxScheduleLag
+	s.addSiteFigures(result, shares)
 	s.addUsage(result, first, total.Reads.GetFiniteCount())
 	if options.HasDetails {
 		result.Timeline = describeSeconds(&timeline, first.StartTime)

@@ -61,7 +61,8 @@ func (r *run) runStep(ctx context.Context, index int, rate float64) (*Result, er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := &Step{target: r.target, Dataset: r.dataset, Duration: r.options.Duration, run: r, index: index, rate: rate, monitor: newUsageMonitor(r.target)}
-	s.reader = &reader{run: r, controlPermits: make(chan struct{}, maxControlReads)}
+	s.reader = &reader{run: r, controlPermits: make(chan struct{}, maxControlReads), tokens: make([]siteTokens, len(r.Sites))}
+	s.share.Figures = map[string]float64{}
 	if r.options.IsControl {
 		dialer, err := node.NewDialerOn(r.Platform, r.Config)
 		if err != nil {
@@ -85,6 +86,7 @@ func (r *run) runStep(ctx context.Context, index int, rate float64) (*Result, er
 	// Answers wait for the other workers' last updates. Those that still wait count as unchecked.
 	waitUntil(ctx, settleTimeout, func() bool { return r.checker.Advance() == 0 })
 	s.share.Report, s.share.Timeline, s.share.Errors = r.checker.TakeReport(), s.recorder.timeline, s.recorder.errors
+	s.share.SiteReads = s.recorder.siteReads
 	shares, err := mesh.Gather(ctx, r.mesh, &s.share)
 	if err != nil {
 		return nil, err
@@ -96,7 +98,7 @@ func (r *run) runStep(ctx context.Context, index int, rate float64) (*Result, er
 func (s *Step) generateLoad(ctx context.Context) error {
 	r, p := s.run, s.run.options.Profile
 	startTime := r.getTime()
-	s.recorder = newRecorder(startTime + p.WarmUp)
+	s.recorder = newRecorder(startTime+p.WarmUp, len(r.Sites))
 	s.reader.recorder = s.recorder
 	var endTime atomic.Int64
 	endTime.Store(math.MaxInt64)
@@ -115,10 +117,14 @@ func (s *Step) generateLoad(ctx context.Context) error {
 		}
 		s.reader.generateReads(ctx, newPacer(1, s.getScaledReadRate, max(p.SendInterval, minSendInterval)), startTime)
 	})
-	pacers.Go(func() {
-		transactionRate := p.GetEventRate(s.rate) * 2 / float64(p.MinTransactionEvents+p.MaxTransactionEvents) / float64(r.options.getWorkerCount())
-		s.addFailure(r.writer.generateWrites(writeContext, newPacer(2, func() float64 { return transactionRate }, 500*time.Microsecond), startTime, s.recorder))
-	})
+	transactionRate := p.GetEventRate(s.rate) * 2 / float64(p.MinTransactionEvents+p.MaxTransactionEvents) / float64(r.options.getWorkerCount())
+	// Each site has a pacer, so that one whose producers are blocked holds no other back.
+	for site := range r.Sites {
+		streams := r.writer.listSiteStreams(site)
+		siteRate := transactionRate * (float64(len(streams)) / float64(p.StreamCount))
+		pace := newPacer(uint64(2+site), func() float64 { return siteRate }, 500*time.Microsecond)
+		pacers.Go(func() { s.addFailure(r.writer.generateWrites(writeContext, streams, pace, startTime, s.recorder)) })
+	}
 
 	_ = wait.Sleep(ctx, p.WarmUp)
 	stopMonitoring := s.startMonitoring(ctx)
@@ -144,6 +150,7 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	s.share.StartTime = time.Now()
 	startCPU := getProcessCPUTime()
 	startSteal := getStealTime()
+	startLinkBytes := s.countClientLinkBytes()
 	untilStop, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
 	if options.WorkerIndex == 0 {
@@ -167,6 +174,10 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	return func() {
 		s.share.GeneratorCPU = getProcessCPUTime() - startCPU
 		s.share.StealTime = getStealTime() - startSteal
+		s.share.ClientLinkBytes = s.countClientLinkBytes()
+		for site, byteCount := range startLinkBytes {
+			s.share.ClientLinkBytes[site] -= byteCount
+		}
 		cancel()
 		tasks.Wait()
 	}
@@ -184,19 +195,24 @@ func (s *Step) checkDurability(ctx context.Context) error {
 		return err
 	}
 	newest = slices.MaxFunc(positions, func(a, b position) int { return cmp.Compare(a.Generation, b.Generation) })
-	isPublished := waitUntil(ctx, settleTimeout, func() bool { return r.writer.published.Load() >= newest.Generation })
+	var published uint64
+	isPublished := waitUntil(ctx, settleTimeout, func() bool {
+		published, _ = r.writer.getPublished()
+		return published >= newest.Generation
+	})
 	r.writer.finishVisibility()
 	if !isPublished {
-		r.checker.ReportViolation("P1", "generation %d was acknowledged, but after %v the published one is %d", newest.Generation, settleTimeout, r.writer.published.Load())
+		r.checker.ReportViolation("P1", "generation %d was acknowledged, but after %v the published one is %d", newest.Generation, settleTimeout, published)
 		return ctx.Err()
 	}
 	r.checker.Advance()
 	workerCount, deadline := r.options.getWorkerCount(), time.Now().Add(settleTimeout)
 	queries := r.checker.ListReadBackQueries(readBackCustomerCount/workerCount, max(readBackDocumentCount/workerCount, 1))
 	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(readBackConcurrency)
-	for _, query := range queries {
+	group.SetLimit(readBackConcurrency * len(r.Sites))
+	for index, query := range queries {
 		read := Read{Query: query, SessionToken: newest.SessionToken, SessionGeneration: newest.Generation, Timeout: r.options.Profile.ReadMix.Timeout, isReadBack: true}
+		read.Site = index % len(r.Sites)
 		group.Go(func() error {
 			var outcome Outcome
 			if groupContext.Err() == nil && !waitUntil(groupContext, time.Until(deadline), func() bool { outcome = s.reader.sendAndWait(read); return outcome.Err == nil }) {

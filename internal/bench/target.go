@@ -28,20 +28,21 @@ type target struct {
 	Platform supervisor.Platform
 	// Supervisor is nil unless the benchmark started the cluster.
 	Supervisor *supervisor.Supervisor
-	// Client sends the appends and administrative calls.
+	// Client sends the initial load, bulk writes and administrative calls. No emulated link applies to it.
 	Client *client.Client
 
 	// ClientOptions are those of Client.
 	ClientOptions client.Options
 
+	// Sites send the load.
+	Sites []*Site
+
 	readInterface string
-	// readClients are the first of openedReadClients.
-	readClients       atomic.Pointer[[]readClient]
-	clientMutex       sync.Mutex
-	openedReadClients []readClient
-	httpClient        *http.Client
-	httpScheme        string
-	token             string
+	// clientMutex guards the openedReadClients of Sites.
+	clientMutex sync.Mutex
+	httpClient  *http.Client
+	httpScheme  string
+	token       string
 	// allowsExits is set by a fault that makes nodes exit by themselves.
 	allowsExits atomic.Bool
 	// cleanups run in reverse order.
@@ -138,22 +139,27 @@ func (t *target) connectClients(readClientCount int) error {
 		return err
 	}
 	t.cleanups = append(t.cleanups, t.Client.Close)
+	if err := t.openSites(); err != nil {
+		return err
+	}
 	return t.SetReadClientCount(readClientCount)
 }
 
-// SetReadClientCount spreads the reads from now on over count clients, each with its own connections.
+// SetReadClientCount spreads the reads from now on over count clients at each site, each with its own connections.
 func (t *target) SetReadClientCount(count int) error {
 	t.clientMutex.Lock()
 	defer t.clientMutex.Unlock()
-	for len(t.openedReadClients) < count {
-		opened, err := t.openReadClient()
-		if err != nil {
-			return err
+	for _, site := range t.Sites {
+		for len(site.openedReadClients) < count {
+			opened, err := t.openReadClient(site)
+			if err != nil {
+				return err
+			}
+			site.openedReadClients = append(site.openedReadClients, opened)
+			t.cleanups = append(t.cleanups, opened.Close)
 		}
-		t.openedReadClients = append(t.openedReadClients, opened)
-		t.cleanups = append(t.cleanups, opened.Close)
+		site.readClients.Store(new(site.openedReadClients[:count]))
 	}
-	t.readClients.Store(new(t.openedReadClients[:count]))
 	return nil
 }
 
@@ -177,8 +183,8 @@ func (t *target) close() (err error) {
 	return err
 }
 
-// openProducer opens a new stream whose name starts with prefix, on partition index modulo the partition count.
-func (t *target) openProducer(ctx context.Context, prefix string, index int) (*client.Producer, error) {
+// openProducer opens a new stream of owner whose name starts with prefix, on partition index modulo the partition count.
+func (t *target) openProducer(ctx context.Context, owner *client.Client, prefix string, index int) (*client.Producer, error) {
 	var name string
 	partitionCount := t.Config.Outbox.PartitionCount
 	for suffix := 0; name == "" || cluster.GetStreamPartition(name, partitionCount) != index%partitionCount; suffix++ {
@@ -186,7 +192,7 @@ func (t *target) openProducer(ctx context.Context, prefix string, index int) (*c
 	}
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
-	producer, err := t.Client.OpenProducer(ctx, name)
+	producer, err := owner.OpenProducer(ctx, name)
 	if err != nil {
 		return nil, fmt.Errorf("open stream %s: %w", name, err)
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/bench/stats"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -36,25 +38,48 @@ const (
 type nodeUsage struct {
 	CPUSeconds   float64
 	PeakRSSBytes int64
+	// LogBytes is the growth of an outbox node's logs. It leaves out the time between two samples that has a trim.
+	LogBytes float64
 }
 
 type clusterUsage struct {
-	Nodes map[string]nodeUsage
+	// LinkBytes is what the nodes' connections carried over emulated links, by receiving site.
+	LinkBytes map[string]float64
+	Nodes     map[string]nodeUsage
 	// PeakRSSBytes is the highest sum over all nodes in one sample.
 	PeakRSSBytes int64
 }
+
+// sumLogBytes returns the growth of the log over all outbox sets. In each it takes the least of the nodes that were
+// running, because a node that catches up copies older entries too.
+func (u *clusterUsage) sumLogBytes(config *cluster.Config) (sum float64) {
+	for _, set := range config.Outbox.Sets {
+		var least float64
+		for _, spec := range set.Nodes {
+			if growth := u.Nodes[spec.Name].LogBytes; growth > 0 {
+				least = min(cmp.Or(least, growth), growth)
+			}
+		}
+		sum += least
+	}
+	return sum
+}
+
+// series is one metric of one node.
+type series struct{ node, metric string }
 
 // usageMonitor accumulates the process metrics of every node, across restarts.
 type usageMonitor struct {
 	target *target
 
-	mutex          wait.Mutex
-	lastCPUSeconds map[string]float64
-	usage          clusterUsage
+	mutex      wait.Mutex
+	lastValues map[series]float64
+	usage      clusterUsage
 }
 
 func newUsageMonitor(t *target) *usageMonitor {
-	return &usageMonitor{target: t, lastCPUSeconds: map[string]float64{}, usage: clusterUsage{Nodes: map[string]nodeUsage{}}}
+	usage := clusterUsage{Nodes: map[string]nodeUsage{}, LinkBytes: map[string]float64{}}
+	return &usageMonitor{target: t, lastValues: map[series]float64{}, usage: usage}
 }
 
 // sampleNodes reads /metrics of nodes, and returns the resident bytes of those that answer. The requests start spacing apart.
@@ -80,6 +105,7 @@ func (m *usageMonitor) sampleNodes(ctx context.Context, nodes []*cluster.Node, s
 		}
 		resident, _ := findMetric(pages[i], "process_resident_memory_bytes")
 		m.addSample(spec.Name, cpuSeconds, int64(resident))
+		m.addTrafficSample(spec.Name, pages[i])
 		residentBytes[spec.Name] = int64(resident)
 		sum += int64(resident)
 	}
@@ -87,20 +113,42 @@ func (m *usageMonitor) sampleNodes(ctx context.Context, nodes []*cluster.Node, s
 	return residentBytes
 }
 
-// addSample takes only a decrease of cpuSeconds as a restart. process_start_time_seconds cannot identify a process,
-// because it follows every step of the wall clock.
+// takeIncrease returns how much a counter has grown since its previous sample. It takes only a decrease as a restart.
+// process_start_time_seconds cannot identify a process, because it follows every step of the wall clock.
+func (m *usageMonitor) takeIncrease(counter series, value float64) float64 {
+	last, hasLast := m.lastValues[counter]
+	m.lastValues[counter] = value
+	switch {
+	case !hasLast:
+		return 0
+	case value < last:
+		return value
+	}
+	return value - last
+}
+
+// addTrafficSample takes the bytes of the emulated links and of the outbox's logs from a node's page of metrics.
+func (m *usageMonitor) addTrafficSample(name string, page []byte) {
+	for _, site := range m.target.Config.ListSites() {
+		metric := fmt.Sprintf("%s{to_site=%q}", fault.LinkBytesMetric, site)
+		value, _ := findMetric(page, metric)
+		m.usage.LinkBytes[site] += m.takeIncrease(series{name, metric}, value)
+	}
+	logSize := series{name, "genpin_outbox_log_bytes"}
+	value := sumMetric(page, logSize.metric)
+	if last, hasLast := m.lastValues[logSize]; hasLast {
+		usage := m.usage.Nodes[name]
+		usage.LogBytes += max(value-last, 0)
+		m.usage.Nodes[name] = usage
+	}
+	m.lastValues[logSize] = value
+}
+
 func (m *usageMonitor) addSample(name string, cpuSeconds float64, residentBytes int64) {
 	usage := m.usage.Nodes[name]
-	last, hasLast := m.lastCPUSeconds[name]
-	if cpuSeconds < last {
-		last = 0
-	}
-	if hasLast {
-		usage.CPUSeconds += cpuSeconds - last
-	}
+	usage.CPUSeconds += m.takeIncrease(series{name, "process_cpu_seconds_total"}, cpuSeconds)
 	usage.PeakRSSBytes = max(usage.PeakRSSBytes, residentBytes)
 	m.usage.Nodes[name] = usage
-	m.lastCPUSeconds[name] = cpuSeconds
 }
 
 func (m *usageMonitor) getUsage() clusterUsage {
@@ -109,7 +157,17 @@ func (m *usageMonitor) getUsage() clusterUsage {
 	return m.usage
 }
 
-// findMetric returns the value of a metric without labels.
+// sumMetric returns the sum of a metric over its labels.
+func sumMetric(page []byte, name string) (sum float64) {
+	for _, sample := range bytes.Split(page, []byte("\n"+name+"{"))[1:] {
+		line, _, _ := bytes.Cut(sample, []byte("\n"))
+		value, _ := strconv.ParseFloat(string(line[bytes.LastIndexByte(line, ' ')+1:]), 64)
+		sum += value
+	}
+	return sum
+}
+
+// findMetric returns the value of the series whose name, with any labels, is as on the page.
 func findMetric(page []byte, name string) (value float64, exists bool) {
 	_, rest, _ := bytes.Cut(page, []byte("\n"+name+" "))
 	text, _, _ := bytes.Cut(rest, []byte("\n"))

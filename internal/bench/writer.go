@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -28,6 +29,18 @@ type publication struct {
 	time       time.Duration
 }
 
+// publicationLog has the times at which the clients of one site learned of generations. The writer's mutex guards changes.
+type publicationLog struct {
+	newest       atomic.Uint64
+	publications []publication
+}
+
+// findTime returns when the site first knew of generation or a later one. It needs generation <= newest.
+func (l *publicationLog) findTime(generation uint64) time.Duration {
+	index := sort.Search(len(l.publications), func(i int) bool { return l.publications[i].generation >= generation })
+	return l.publications[index].time
+}
+
 type unpublishedTransaction struct {
 	recorder    *recorder
 	generation  uint64
@@ -41,27 +54,27 @@ type writer struct {
 	firstStream  int
 	producers    []*client.Producer
 	bulkProducer *client.Producer
-	published    atomic.Uint64
-	observer     atomic.Pointer[func(stream int, latency time.Duration)]
+	// siteLogs is by site.
+	siteLogs []publicationLog
+	observer atomic.Pointer[func(stream int, latency time.Duration)]
 
-	mutex        sync.Mutex
-	newest       position
-	publications []publication
-	unpublished  []unpublishedTransaction
+	mutex       sync.Mutex
+	newest      position
+	unpublished []unpublishedTransaction
 }
 
 func newWriter(ctx context.Context, r *run) (w *writer, err error) {
 	streamCount := r.options.Profile.StreamCount
-	w = &writer{run: r, firstStream: r.options.WorkerIndex * streamCount}
+	w = &writer{run: r, firstStream: r.options.WorkerIndex * streamCount, siteLogs: make([]publicationLog, len(r.Sites))}
 	for i := range streamCount {
-		producer, err := r.openProducer(ctx, "live", w.firstStream+i)
+		producer, err := r.openProducer(ctx, r.Sites[r.GetStreamSite(i)].client, "live", w.firstStream+i)
 		if err != nil {
 			return nil, err
 		}
 		w.producers = append(w.producers, producer)
 	}
 	if r.options.WorkerIndex == 0 && r.options.Fault != nil {
-		w.bulkProducer, err = r.openProducer(ctx, "bulk", 0)
+		w.bulkProducer, err = r.openProducer(ctx, r.Client, "bulk", 0)
 	}
 	return w, err
 }
@@ -108,16 +121,26 @@ func (w *writer) recordPosition(acknowledged position) {
 	}
 }
 
-// generateWrites submits transactions on the schedule of pace. Those that are still not submitted when
+// listSiteStreams returns the indexes in producers of the streams of one site.
+func (w *writer) listSiteStreams(site int) (streams []int) {
+	for stream := range w.producers {
+		if w.run.GetStreamSite(stream) == site {
+			streams = append(streams, stream)
+		}
+	}
+	return streams
+}
+
+// generateWrites submits transactions of streams on the schedule of pace. Those that are still not submitted when
 // ctx ends, because the outbox accepts too few, count as errors.
-func (w *writer) generateWrites(ctx context.Context, pace pacer, startTime time.Duration, recorder *recorder) (failure error) {
+func (w *writer) generateWrites(ctx context.Context, streams []int, pace pacer, startTime time.Duration, recorder *recorder) (failure error) {
 	random := w.run.dataset.NewRandom(uint64(pace.random), 0)
 	pace.run(startTime, func(scheduledAt time.Duration) {
 		if failure != nil {
 			recorder.recordTransaction(scheduledAt, 0, failure)
 			return
 		}
-		i := random.IntN(len(w.producers))
+		i := streams[random.IntN(len(streams))]
 		failure = w.submitTransaction(ctx, w.producers[i], w.firstStream+i, func(eventCount int, generation uint64, err error) {
 			if recorder.recordTransaction(scheduledAt, eventCount, err); err == nil {
 				if observer := w.observer.Load(); observer != nil {
@@ -152,30 +175,45 @@ func (w *writer) close() {
 	}
 }
 
-// recordPublication notes when this worker first learned that generation is published.
-func (w *writer) recordPublication(generation uint64) {
-	if generation <= w.published.Load() {
+// recordPublication notes when this worker's clients at a site first learned that generation is published.
+func (w *writer) recordPublication(site int, generation uint64) {
+	log := &w.siteLogs[site]
+	if generation <= log.newest.Load() {
 		return
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if generation > w.published.Load() {
-		w.published.Store(generation)
-		w.publications = append(w.publications, publication{generation, w.run.getTime()})
+	if generation > log.newest.Load() {
+		log.newest.Store(generation)
+		log.publications = append(log.publications, publication{generation, w.run.getTime()})
 	}
 }
 
-// measureVisibility records the visibility of the acknowledged transactions that have been published.
+// getPublished returns the newest generation that is readable at every site, and that which is readable at any.
+func (w *writer) getPublished() (everywhere, anywhere uint64) {
+	everywhere = math.MaxUint64
+	for site := range w.siteLogs {
+		newest := w.siteLogs[site].newest.Load()
+		everywhere = min(everywhere, newest)
+		anywhere = max(anywhere, newest)
+	}
+	return everywhere, anywhere
+}
+
+// measureVisibility records the visibility of the acknowledged transactions that are readable at every site.
 func (w *writer) measureVisibility() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	published := w.published.Load()
+	published, _ := w.getPublished()
 	w.unpublished = slices.DeleteFunc(w.unpublished, func(t unpublishedTransaction) bool {
 		if t.generation > published {
 			return false
 		}
-		i := sort.Search(len(w.publications), func(i int) bool { return w.publications[i].generation >= t.generation })
-		t.recorder.recordVisibility(t.scheduledAt, w.publications[i].time-t.scheduledAt)
+		var visibleAt time.Duration
+		for site := range w.siteLogs {
+			visibleAt = max(visibleAt, w.siteLogs[site].findTime(t.generation))
+		}
+		t.recorder.recordVisibility(t.scheduledAt, visibleAt-t.scheduledAt)
 		return true
 	})
 }

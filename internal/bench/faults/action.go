@@ -55,6 +55,13 @@ var actions = map[string]action{
 	"throttle":         {"NODES NUMBER DURATION", (*execution).throttleReplicas, false},
 	"clear-faults":     {"NODES", (*execution).clearFaults, false},
 
+	"isolate-site":      {"NODES", (*execution).isolateSite, false},
+	"cut-sites":         {"NODES NODES", (*execution).cutSites, false},
+	"drop-site-traffic": {"NODES NODES", (*execution).dropSiteTraffic, false},
+	"slow-site":         {"NODES DURATION NUMBER", (*execution).slowSite, false},
+	"lose-site":         {"NODES", (*execution).loseNodes, true},
+	"rebuild-site":      {"NODES", (*execution).rebuildSite, true},
+
 	"copy-disk":     {"NODES", (*execution).copyDisks, true},
 	"restore-disk":  {"NODES", (*execution).restoreDisks, true},
 	"erase-disk":    {"NODES", (*execution).eraseDisks, true},

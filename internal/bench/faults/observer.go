@@ -32,6 +32,8 @@ type errorKind struct{ reason, store, shard string }
 // window collects the operations that end between its opening and its closing.
 type window struct {
 	startTime, endTime time.Duration
+	// excludedSite, unless it is "", is the site whose clients the window leaves out.
+	excludedSite string
 	// reads counts an error as infinite latency, and answers leaves it out.
 	reads, answers, refusals stats.Histogram
 	slowestByKind            map[string]time.Duration
@@ -51,6 +53,8 @@ func (w *window) getRate(count int) float64 {
 type tolerance struct {
 	endTime time.Duration
 	accepts func(errorKind) bool
+	// site, unless it is "", limits the tolerance to the clients of that site.
+	site string
 }
 
 type totals struct {
@@ -158,6 +162,9 @@ func (o *observer) recordRead(outcome bench.Outcome) {
 	}
 	kind := getReadKind(outcome.Read)
 	for _, w := range o.windows {
+		if o.isExcluded(w, outcome.Read.Site) {
+			continue
+		}
 		if outcome.Err != nil {
 			w.reads.Add(stats.Infinite)
 			w.errorCount++
@@ -179,32 +186,52 @@ func (o *observer) recordAppend(stream int, latency time.Duration) {
 	defer o.mutex.Unlock()
 	o.appendTimes[stream] = o.step.GetElapsed() - latency
 	for _, w := range o.windows {
-		w.slowestAppend = max(w.slowestAppend, latency)
+		if !o.isExcluded(w, o.step.GetStreamSite(stream)) {
+			w.slowestAppend = max(w.slowestAppend, latency)
+		}
 	}
+}
+
+// excludeSite tolerates every error of the clients at site, and leaves them out of the open windows.
+func (o *observer) excludeSite(site string) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.tolerances = append(o.tolerances, tolerance{endTime: math.MaxInt64, accepts: func(errorKind) bool { return true }, site: site})
+	for _, w := range o.windows {
+		w.excludedSite = site
+	}
+}
+
+func (o *observer) isExcluded(w *window, siteIndex int) bool {
+	return w.excludedSite != "" && w.excludedSite == o.step.Sites[siteIndex].Name
 }
 
 // classifyError reports whether the error of a read or page is tolerated. An expired lease always is, because the
 // checker decides whether it expired too early.
 func (o *observer) classifyError(outcome bench.Outcome) (isExpected bool) {
 	kind, scheduledAt := getErrorKind(outcome.Err), o.step.GetElapsed()-outcome.Latency
+	site := o.step.Sites[outcome.Read.Site].Name
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if outcome.Err.Reason == apierror.LeaseExpired || o.isToleratedLocked(outcome.Err, scheduledAt) {
+	if outcome.Err.Reason == apierror.LeaseExpired || o.isToleratedLocked(outcome.Err, site, scheduledAt) {
 		return true
 	}
 	if o.unexpectedCounts[kind]++; o.unexpectedCounts[kind] == 1 {
-		o.logger.Warn("a read failed unexpectedly", "kind", getReadKind(outcome.Read), "latency", outcome.Latency, "error", outcome.Err)
+		o.logger.Warn("a read failed unexpectedly", "kind", getReadKind(outcome.Read), "site", site, "latency", outcome.Latency, "error", outcome.Err)
 	}
 	return false
 }
 
-func (o *observer) isToleratedLocked(err *apierror.Error, scheduledAt time.Duration) bool {
+func (o *observer) isToleratedLocked(err *apierror.Error, site string, scheduledAt time.Duration) bool {
 	if err.Message == apierror.ThrottleMessage {
 		// The client repeats a gateway's earlier refusal.
 		scheduledAt -= maxThrottleDuration
 	}
 	kind := getErrorKind(err)
-	return slices.ContainsFunc(o.tolerances, func(t tolerance) bool { return scheduledAt <= t.endTime && t.accepts(kind) })
+	return slices.ContainsFunc(o.tolerances, func(t tolerance) bool {
+		coversSite := t.site == "" || t.site == site
+		return coversSite && scheduledAt <= t.endTime && t.accepts(kind)
+	})
 }
 
 // countUnexpectedErrors returns the number of errors so far that no scenario tolerated, by reason.
@@ -221,7 +248,7 @@ func (o *observer) countUnexpectedErrors() map[string]int {
 func (o *observer) addTolerance(accepts func(errorKind) bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.tolerances = append(o.tolerances, tolerance{math.MaxInt64, accepts})
+	o.tolerances = append(o.tolerances, tolerance{endTime: math.MaxInt64, accepts: accepts})
 }
 
 func (e *execution) tolerateReasons(_ context.Context, a arguments) error {

@@ -30,11 +30,19 @@ func TestShardOutageExcusesUnnamedStalenessOnlyBesideACoordinatorFault(t *testin
 
 func TestOnlyTheClientsThrottleOutlastsATolerance(t *testing.T) {
 	const endTime = time.Minute
-	o := &observer{tolerances: []tolerance{{endTime, func(kind errorKind) bool { return kind.reason == string(apierror.Overloaded) }}}}
+	o := &observer{tolerances: []tolerance{{endTime: endTime, accepts: func(kind errorKind) bool { return kind.reason == string(apierror.Overloaded) }}}}
 	throttled, refused := apierror.New(apierror.Overloaded, apierror.ThrottleMessage), apierror.New(apierror.Overloaded, "a gateway's refusal")
-	require.True(t, o.isToleratedLocked(refused, endTime))
-	require.False(t, o.isToleratedLocked(refused, endTime+1))
-	require.True(t, o.isToleratedLocked(throttled, endTime+500*time.Millisecond))
-	require.False(t, o.isToleratedLocked(throttled, endTime+500*time.Millisecond+1))
-	require.False(t, (&observer{}).isToleratedLocked(throttled, 0))
+	require.True(t, o.isToleratedLocked(refused, "", endTime))
+	require.False(t, o.isToleratedLocked(refused, "", endTime+1))
+	require.True(t, o.isToleratedLocked(throttled, "", endTime+500*time.Millisecond))
+	require.False(t, o.isToleratedLocked(throttled, "", endTime+500*time.Millisecond+1))
+	require.False(t, (&observer{}).isToleratedLocked(throttled, "", 0))
+}
+
+func TestExcludingASiteToleratesOnlyItsErrors(t *testing.T) {
+	o := &observer{}
+	o.excludeSite("west")
+	err := apierror.New(apierror.CoordinatorUnavailable, "no majority")
+	require.True(t, o.isToleratedLocked(err, "west", 0))
+	require.False(t, o.isToleratedLocked(err, "east", 0))
 }

@@ -19,8 +19,13 @@ func (e *execution) stopNodes(_ context.Context, a arguments) error {
 	return forEachName(a.nodes[0], e.injector.Stop)
 }
 
-func (e *execution) startNodes(_ context.Context, a arguments) error {
-	return forEachName(a.nodes[0], e.injector.Start)
+// startNodes also applies the faults between sites again, because a new process has none.
+func (e *execution) startNodes(ctx context.Context, a arguments) error {
+	err := forEachName(a.nodes[0], e.injector.Start)
+	if err != nil || len(e.siteFaults.cuts)+len(e.siteFaults.lostNodes) == 0 {
+		return err
+	}
+	return e.applySitePartitions(ctx)
 }
 
 func (e *execution) pauseNodes(ctx context.Context, a arguments) error {

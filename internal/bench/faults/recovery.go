@@ -8,6 +8,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/bench"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
 )
 
 // consecutiveAnswerCount reads must succeed in a row before the cluster counts as recovered.
@@ -17,6 +18,10 @@ const consecutiveAnswerCount = 100
 func (r *runner) liftFaults(ctx context.Context) error {
 	r.ScaleReadRate(1)
 	if err := r.SetReadClientCount(r.Dataset.Profile.ClientCount); err != nil {
+		return err
+	}
+	clearAll := func(string) *faultpb.SetFaultsRequest { return &faultpb.SetFaultsRequest{ClearAll: true} }
+	if err := r.setClientFaults(ctx, clearAll); err != nil {
 		return err
 	}
 	return forEachNode(r.Config.ListNodes(), func(spec *cluster.Node) error {

@@ -51,6 +51,7 @@ type execution struct {
 	// logOffsets has the size of each node's log at the start of the round.
 	logOffsets map[*cluster.Node]int64
 	lease      bench.Lease
+	siteFaults siteFaults
 	// measurement is open from begin-measurement to end-measurement.
 	measurement *window
 	// liveApplyRate is the mutations per second of the busiest host before the first throttle.
@@ -140,6 +141,10 @@ func (r *runner) runRound(ctx context.Context, round []plannedScenario) error {
 	}
 	executions[0].recordFigure("recovery_seconds", time.Since(recoveryStart).Seconds())
 	executions[0].recordWindow(measured)
+	r.AddFaultPeriod(bench.FaultPeriod{
+		FigureName: executions[0].getFigureName("unavailable_seconds"),
+		From:       measured.startTime, To: measured.endTime, ExcludedSite: measured.excludedSite,
+	})
 	return nil
 }
 

@@ -31,6 +31,9 @@ func (e *execution) resolveTerm(ctx context.Context, term string) ([]*cluster.No
 	if nodes, exists := e.variables[term]; exists {
 		return nodes, nil
 	}
+	if term == leadingSiteTerm {
+		return e.listLeadingSiteNodes(ctx)
+	}
 	if term == coordinatorGroup+"-follower" || term == sequencerGroup+"-follower" {
 		group := strings.TrimSuffix(term, "-follower")
 		return e.resolveSelector(ctx, group+",!"+group+"-leader")
@@ -45,15 +48,15 @@ func (e *execution) resolveTerm(ctx context.Context, term string) ([]*cluster.No
 	}
 	nodes := matchNodes(e.scenario.listEligibleNodes(e.Config), term)
 	if len(nodes) == 0 || term == "" {
-		return nil, fmt.Errorf("selector term is %q: expected a selected name, node, role, store, Raft group, <group>-leader, <group>-follower or all", term)
+		return nil, fmt.Errorf("selector term is %q: expected a selected name, node, role, store, site, leading-site, Raft group, <group>-leader, <group>-follower or all", term)
 	}
 	return nodes, nil
 }
 
-// matchNodes returns those of nodes that term names by their name, role, store or Raft group.
+// matchNodes returns those of nodes that term names by their name, role, store, site or Raft group.
 func matchNodes(nodes []*cluster.Node, term string) []*cluster.Node {
 	return slices.DeleteFunc(slices.Clone(nodes), func(spec *cluster.Node) bool {
-		return term != "all" && term != spec.Name && term != string(spec.Role) && term != string(spec.Store) && term != getGroupName(spec)
+		return !slices.Contains([]string{"all", spec.Name, string(spec.Role), string(spec.Store), spec.Site, getGroupName(spec)}, term)
 	})
 }
 

@@ -107,7 +107,12 @@ type ReadMix struct {
 	// ReverseShare is the share of the reads of every kind that walk from a device to its customer, without a search.
 	ReverseShare float64 `yaml:"reverse_share"`
 	// SessionShare is a share of the default reads.
-	SessionShare float64       `yaml:"session_share"`
+	SessionShare float64 `yaml:"session_share"`
+	// BoundedSessionShare is a share of the reads with max_staleness.
+	BoundedSessionShare float64 `yaml:"bounded_session_share"`
+	// RemoteTokenShare is the share of the leases and sessions that a read takes from another site.
+	RemoteTokenShare float64 `yaml:"remote_token_share"`
+
 	MaxLeaseAge  time.Duration `yaml:"max_lease_age"`
 	MaxStaleness time.Duration `yaml:"max_staleness"`
 	Timeout      time.Duration `yaml:"timeout"`
@@ -293,6 +298,8 @@ func (p *Profile) validate() error {
 		checkRange("read_mix.reverse_share", mix.ReverseShare, 0, 1),
 		checkRange("read_mix.predicate_share", mix.PredicateShare, 0, 1),
 		checkRange("read_mix.session_share", mix.SessionShare, 0, 1),
+		checkRange("read_mix.bounded_session_share", mix.BoundedSessionShare, 0, 1),
+		checkRange("read_mix.remote_token_share", mix.RemoteTokenShare, 0, 1),
 		checkRange("read_mix.max_lease_age", mix.MaxLeaseAge, 0, time.Minute),
 		checkRange("read_mix.max_staleness", mix.MaxStaleness, time.Millisecond, time.Hour),
 		checkRange("read_mix.timeout", mix.Timeout, time.Millisecond, time.Minute),

@@ -28,7 +28,7 @@ func writeVectorSet(t *testing.T, documents ...[]float32) string {
 
 func TestEmbeddedProfilesAreValid(t *testing.T) {
 	require.ElementsMatch(t, []string{
-		"assistant", "full", "local", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "smoke",
+		"assistant", "full", "local", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "sites", "smoke",
 	}, ListNames())
 	for _, name := range ListNames() {
 		_, err := Load(name)

@@ -27,11 +27,18 @@ var (
 	raceLoad = []string{
 		"customer_count=4000", "document_count=1000", "reads_per_second=[250]", "events_per_second=300", "cluster_settings.outbox.cut_interval=20ms",
 	}
+	// smokeLoad gives another profile the data and the traffic of smoke.
+	smokeLoad = []string{
+		"customer_count=20000", "large_account_count=3", "large_account_rank_step=300", "document_count=5000", "topic_count=100",
+		"reads_per_second=[500]", "events_per_second=800", "stream_count=3", "client_count=1",
+	}
 	shortLeases = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
 )
 
 // Case is how a test runs one schedule.
 type Case struct {
+	// Profile defaults to smoke.
+	Profile   string
 	Duration  time.Duration
 	Overrides []string
 	// RequiredFigures must be reported, which shows that the schedule had the effect that it is for.
@@ -63,6 +70,8 @@ var CasesBySchedule = map[string]Case{
 	"random":               {Duration: 15 * time.Second},
 	"overload":             {Duration: 3 * time.Second, RequiredFigures: []string{"clients-2.capacity_reads_per_second", "clients-2000.second_half.goodput_percent"}},
 	"partial-failures":     {Duration: 8 * time.Second, RequiredFigures: []string{"gateway-cut-from-all.unhealthy_after_ms"}},
+	"site-loss":            {Profile: "sites", Duration: 15 * time.Second, RequiredFigures: []string{"site-loss.unavailable_seconds"}},
+	"site-partitions":      {Profile: "sites", Duration: 10 * time.Second, RequiredFigures: []string{"slow-site.slowest_append_ms"}},
 	"misbehaving-clients":  {Duration: 8 * time.Second, RequiredFigures: []string{"large-pages.highest_gateway_rss_bytes", "waiting-reads.slowest_graph_read_ms"}},
 }
 
@@ -81,7 +90,10 @@ func Run(t *testing.T, nameOrPath string, selected Case, options bench.Options) 
 		// A schedule's own load is lighter still, and is kept.
 		schedule.ProfileOverrides = slices.Concat(raceLoad, schedule.ProfileOverrides)
 	}
-	if options.Profile, err = schedule.LoadProfile("smoke", options.Duration, overrides...); err != nil {
+	if selected.Profile != "" {
+		schedule.ProfileOverrides = slices.Concat(smokeLoad, schedule.ProfileOverrides)
+	}
+	if options.Profile, err = schedule.LoadProfile(cmp.Or(selected.Profile, "smoke"), options.Duration, overrides...); err != nil {
 		t.Fatal(err)
 	}
 	if err := bench.Run(t.Context(), options, func(result *bench.Result) { checkResult(t, result, selected) }); err != nil {
