@@ -38,6 +38,9 @@ type coordinator struct {
 	// leadership is nil unless this member leads.
 	leadership atomic.Pointer[leadership]
 
+	// sequencerSite is that of the sequencer's leader at the last read of the head, or nil.
+	sequencerSite atomic.Pointer[string]
+
 	historyLossLog rate.Sometimes
 	// headRequested wakes followHead before its interval has passed.
 	headRequested chan struct{}
@@ -47,6 +50,7 @@ type coordinator struct {
 func Run(ctx context.Context, n *node.Node) error {
 	c := &coordinator{node: n, historyLossLog: rate.Sometimes{Interval: time.Minute}, getTime: wait.StartClock(), headRequested: make(chan struct{}, 1)}
 	c.stateMachine = &stateMachine{getTime: c.getTime}
+	c.outbox.timing = n.Timing
 	c.callers = newCallerLog(n)
 	if err := c.loadLongestWindow(); err != nil {
 		return err
@@ -54,7 +58,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	host, err := replication.NewHost(replication.HostConfig{
 		Name: n.Name, Members: n.Members.Coordinators, FS: n.FS, Directory: n.Directory, Logger: n.Logger,
 		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, FailsOverQuickly: true,
-		TickInterval: n.Timing.GetRaftTick(),
+		Timing: n.Timing, GetReach: c.getReach,
 	})
 	if err != nil {
 		return err

@@ -76,6 +76,7 @@ func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head ui
 		c.outbox.recordError(err)
 		return 0, err
 	}
+	c.sequencerSite.Store(new(client.leader.Site))
 	c.outbox.now = c.getTime()
 	if !c.outbox.recordHead(response, sendTime, committed) {
 		c.historyLossLog.Do(func() {

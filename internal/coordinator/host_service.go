@@ -66,6 +66,10 @@ func (c *coordinator) serveProgress(stream progressStream, isMovable bool) error
 	if err != nil {
 		return err
 	}
+	// A store adapter may not know of sites.
+	if spec := c.node.Config.FindNode(report.Identity.GetNode()); spec != nil && report.Identity.Site == "" {
+		report.Identity.Site = spec.Site
+	}
 	var reporter *host
 	c.updateProgress(l, func(now time.Duration) { reporter, err = l.publisher.connectHost(report, isMovable, now) })
 	if err != nil {

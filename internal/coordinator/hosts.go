@@ -109,6 +109,7 @@ func (p *progress) replaceReplicas(h *host, reports []*genpinv1.ShardReport, now
 		if replicas[position] == nil {
 			identity := &genpinv1.ReplicaIdentity{
 				Node: h.identity.Node, Address: h.identity.Address, Store: h.identity.Store, Shard: index, Incarnation: h.identity.Incarnation,
+				Site: h.identity.Site,
 			}
 			replicas[position] = p.connectReplica(identity, now)
 		}

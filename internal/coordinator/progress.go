@@ -18,16 +18,17 @@ const disconnectedReplicaRetention = 10 * time.Minute
 type replica struct {
 	identity    *genpinv1.ReplicaIdentity
 	shard       *shard
+	site        *site
 	report      *genpinv1.ReplicaReport
 	reportTime  time.Duration
 	isConnected bool
 	isReadable  bool
 	// heldGeneration is that of the replica's data. It outlasts calls, and reports that are sent while the data is being loaded.
 	heldGeneration uint64
-	// isInSync compares the replica with its newest sibling, under syncLimits.
+	// isInSync compares the replica with its newest sibling at any site, under its site's syncLimits.
 	isInSync bool
 	syncLag  lagTracker
-	// isAwaited compares an in-sync replica with the median one, under publicationLimits. Publication waits only
+	// isAwaited compares an in-sync replica with the median one at its site, under publicationLimits. Publication waits only
 	// for awaited replicas, and gateways prefer them.
 	isAwaited      bool
 	publicationLag lagTracker
@@ -60,6 +61,7 @@ type progress struct {
 	shards []*shard
 	// hosts holds the latest call of each node.
 	hosts     map[string]*host
+	sites     map[string]*site
 	historyID uint64 // reports of another history do not count
 	// routesVersion increases whenever listRoutes would return something else.
 	routesVersion uint64
@@ -67,12 +69,12 @@ type progress struct {
 	newestDurable uint64
 	// newestHead is the highest head that this leader has read.
 	newestHead uint64
-	// inSyncGenerations is a buffer of updateShard.
+	// inSyncGenerations is a buffer of findMedianGeneration.
 	inSyncGenerations []uint64
 }
 
 func newProgress(shardCounts map[genpinv1.Store]int) *progress {
-	p := &progress{routesVersion: 1, hosts: map[string]*host{}}
+	p := &progress{routesVersion: 1, hosts: map[string]*host{}, sites: map[string]*site{}}
 	for store := genpinv1.Store_STORE_FEATURE; store <= genpinv1.Store_STORE_DOCUMENT; store++ {
 		for index := range shardCounts[store] {
 			p.shards = append(p.shards, &shard{store: store, index: index})
@@ -95,6 +97,7 @@ func (p *progress) findShard(store genpinv1.Store, index uint32) *shard {
 func (p *progress) connectReplica(identity *genpinv1.ReplicaIdentity, now time.Duration) *replica {
 	s := p.findShard(identity.Store, identity.Shard)
 	connected := &replica{identity: identity, shard: s, report: &genpinv1.ReplicaReport{}, reportTime: now, isConnected: true}
+	connected.site = p.findOrAddSite(identity.Site)
 	index, exists := slices.BinarySearchFunc(s.replicas, identity.Node, func(r *replica, name string) int { return cmp.Compare(r.identity.Node, name) })
 	if exists {
 		p.disconnectReplica(s.replicas[index], now)
@@ -128,6 +131,7 @@ func (p *progress) recordReport(r *replica, report *genpinv1.ReplicaReport, now 
 // advanceTime applies the timeouts, and a changed historyID.
 func (p *progress) advanceTime(now time.Duration) {
 	maps.DeleteFunc(p.hosts, func(_ string, h *host) bool { return !h.isConnected && now-h.reportTime > disconnectedReplicaRetention })
+	p.updateSites(now)
 	for _, s := range p.shards {
 		s.replicas = slices.DeleteFunc(s.replicas, func(r *replica) bool {
 			return !r.isConnected && now-r.reportTime > disconnectedReplicaRetention && r.heldGeneration <= p.newestHead
@@ -169,20 +173,17 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 			p.recordHeldGeneration(r, 0)
 		}
 	}
-	p.inSyncGenerations = p.inSyncGenerations[:0]
+	hasAwaitedSite := false
 	for _, r := range s.replicas {
-		if r.isInSync = r.syncLag.observeProgress(r.isReadable, r.report.DurableGeneration, newest, now, syncLimits); r.isInSync {
-			p.inSyncGenerations = append(p.inSyncGenerations, r.report.DurableGeneration)
-		}
-	}
-	// At least half of the in-sync replicas have the median, so reads never concentrate on a few fast ones.
-	var median uint64
-	if slices.Sort(p.inSyncGenerations); len(p.inSyncGenerations) > 0 {
-		median = p.inSyncGenerations[len(p.inSyncGenerations)/2]
+		r.isInSync = r.syncLag.observeProgress(r.isReadable, r.report.DurableGeneration, newest, now, r.site.getSyncLimits())
+		hasAwaitedSite = hasAwaitedSite || r.isInSync && r.site.isAwaited(now)
 	}
 	s.slowest = nil
 	for _, r := range s.replicas {
-		p.setRouteFlag(&r.isAwaited, r.publicationLag.observeProgress(r.isInSync, r.report.DurableGeneration, median, now, publicationLimits))
+		isEligible := r.isInSync && (r.site.isAwaited(now) || !hasAwaitedSite)
+		median := p.findMedianGeneration(s, r.site)
+		isAwaited := r.publicationLag.observeProgress(isEligible, r.report.DurableGeneration, median, now, publicationLimits)
+		p.setRouteFlag(&r.isAwaited, isAwaited)
 		if r.isAwaited && (s.slowest == nil || r.report.DurableGeneration < s.getDurableGeneration()) {
 			s.slowest = r
 		}
@@ -325,6 +326,7 @@ func listRoutes(shards []*shard, excluded *replica) []*genpinv1.ReplicaRoute {
 			if r.isReadable && r != excluded {
 				routes = append(routes, &genpinv1.ReplicaRoute{
 					Node: r.identity.Node, Address: r.identity.Address, Store: s.store, Shard: uint32(s.index), IsAwaited: r.isAwaited,
+					Site: r.identity.Site,
 				})
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/lineage"
+	"github.com/bilmora/genpin/internal/timing"
 )
 
 const (
@@ -34,6 +35,7 @@ var (
 // outboxView is what a member has learned from the sequencer. Followers keep one too, so that a new
 // leader knows the staleness at once.
 type outboxView struct {
+	timing    timing.Profile
 	historyID uint64
 	head      uint64
 	open      uint64
@@ -59,6 +61,15 @@ type outboxView struct {
 	recoveryTime time.Duration
 }
 
+// getBlockerLag extends blockerLag by the round trips from a read of the head to its publication: the read, the
+// delivery and report, and the record and commit of this publication and of the one before.
+func (v *outboxView) getBlockerLag() time.Duration { return v.timing.Extend(blockerLag, 6) }
+
+// getReconnectTimeout extends reconnectTimeout by a host's search for the leader, and its connection.
+func (p *publisher) getReconnectTimeout() time.Duration {
+	return p.outbox.timing.Extend(reconnectTimeout, 4)
+}
+
 // recordRequest notes that a SyncHead request is sent at now.
 func (v *outboxView) recordRequest(now time.Duration) {
 	if v.failure == nil {
@@ -82,7 +93,7 @@ func (v *outboxView) recordHead(response *genpinv1.SyncHeadResponse, sendTime ti
 		v.failure = historyLossBlocker
 		return false
 	}
-	if v.failure != nil && sendTime-v.failureTime > blockerLag {
+	if v.failure != nil && sendTime-v.failureTime > v.getBlockerLag() {
 		v.recoveryTime = sendTime
 	}
 	v.failure = nil
@@ -267,39 +278,40 @@ func (p *publisher) isAwaitingReports(now time.Duration) bool {
 		p.startTime = now
 	}
 	p.activeTime = now
-	return now-p.startTime < reconnectTimeout && p.findSlowestShard().getDurableGeneration() < p.announced.published
+	return now-p.startTime < p.getReconnectTimeout() && p.findSlowestShard().getDurableGeneration() < p.announced.published
 }
 
 // hasHeardReplicas reports whether every shard has reported to this leader, or one has and the others have had the time to.
 func (p *publisher) hasHeardReplicas(now time.Duration) bool {
-	return now-p.startTime >= reconnectTimeout && p.newestDurable != 0 || p.findSlowestShard().getDurableGeneration() != 0
+	return now-p.startTime >= p.getReconnectTimeout() && p.newestDurable != 0 || p.findSlowestShard().getDurableGeneration() != 0
 }
 
 // findBlocker returns what accounts for most of the publication's lag, or nil. A healthy shard trails the head by a few
 // generations too, so a shard is at fault only if it lacks a generation that was known half of the lag ago.
 func (p *publisher) findBlocker(now time.Duration) *genpinv1.PublicationBlocker {
 	lag := p.outbox.freshness.getLag(now)
-	if slowest := p.findSlowestShard(); lag > blockerLag && slowest.getDurableGeneration() < p.outbox.freshness.findHeadAt(now-lag/2) {
+	maxLag := p.outbox.getBlockerLag()
+	if slowest := p.findSlowestShard(); lag > maxLag && slowest.getDurableGeneration() < p.outbox.freshness.findHeadAt(now-lag/2) {
 		p.blocker, p.blockerTime = slowest.describeBlocker(), now
 		if set := p.findAwaitedOutboxSet(p.outbox.freshness.findHeadAt(now - lag/2)); set != nil {
 			p.blocker = &genpinv1.PublicationBlocker{Cause: fmt.Sprintf("outbox set %d delivers the next generation to no shard", *set)}
 		} else if set := slowest.getAwaitedOutboxSet(); set != nil && slices.Contains(p.outbox.unavailableSets, *set) {
 			p.blocker = &genpinv1.PublicationBlocker{Cause: fmt.Sprintf("outbox set %d has no serving node", *set)}
 		}
-	} else if lag <= blockerLag || p.blockerTime < now-lag/2 {
+	} else if lag <= maxLag || p.blockerTime < now-lag/2 {
 		p.blocker = nil
 	}
 	switch {
 	case p.blocker != nil:
 		return p.blocker
-	case lag > blockerLag && p.hasRecordFailed:
+	case lag > maxLag && p.hasRecordFailed:
 		return cmp.Or(p.outbox.failure, outboxBlocker)
-	case lag > blockerLag && p.announced.published != 0 && now-p.startTime < min(lag/2, reconnectTimeout):
+	case lag > maxLag && p.announced.published != 0 && now-p.startTime < min(lag/2, p.getReconnectTimeout()):
 		// Most of the lag is older than this leader, which cannot know whether a shard has caused it.
 		return reconnectBlocker
-	case lag > blockerLag && p.announced.published != 0:
+	case lag > maxLag && p.announced.published != 0:
 		return coordinatorBlocker
-	case p.outbox.failure != nil && now-p.outbox.failureTime > blockerLag:
+	case p.outbox.failure != nil && now-p.outbox.failureTime > maxLag:
 		return p.outbox.failure
 	case p.outbox.isUnchecked:
 		return headCheckBlocker

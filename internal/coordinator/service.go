@@ -160,9 +160,10 @@ func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
 	status.SourceLag = c.outbox.sources.oldest.GetLag()
 	status.Sources = c.outbox.sources.listStates(l.publisher.announced.sources.decodeLagging())
 	status.HeadGeneration, status.TrimGeneration = max(c.outbox.head, l.publisher.newestDurable), l.publisher.computeTrimGeneration()
+	status.SiteProgress = l.publisher.listSites(now)
 	status.Hosts = l.publisher.listHosts()
 	status.Moves = l.publisher.listMoves(now)
-	if now-l.publisher.startTime >= reconnectTimeout {
+	if now-l.publisher.startTime >= l.publisher.getReconnectTimeout() {
 		status.PlacementVersion = l.publisher.placement.GetVersion()
 	}
 	for _, s := range l.publisher.shards {

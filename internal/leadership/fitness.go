@@ -42,11 +42,12 @@ func (l *Links) AddLink(index int, roundTrip time.Duration, profile timing.Profi
 	}
 }
 
-// Fitness is what a member knows of its own ability to lead. The zero value is the best.
+// Fitness is what a member knows of its own ability to lead. Without sites, the zero value is the best.
 type Fitness struct {
 	// IsImpaired is set while the member cannot do a leader's work, for example because its disk is nearly full.
 	IsImpaired bool
 	Links      Links
+	Reach      Reach
 }
 
 // Defect is a way in which one member is less fit than another. A higher value is more severe.
@@ -55,16 +56,24 @@ type Defect int
 // The defects.
 const (
 	NoDefect Defect = iota
+	// DistantSite is a site that is less suited to a leader than the other member's.
+	DistantSite
 	// SlowLink is a link that is slow, while the other member's is not even delayed. The gap keeps two members near
 	// the threshold from taking turns.
 	SlowLink
 	// CutLink is a link that is cut, while the other member's is not.
 	CutLink
+	// UnreachableSite is a site that only the other member reaches. That one must have reached it for a while, so that
+	// the leadership does not move to the member that notices the return of a site first.
+	UnreachableSite
 	// Impairment is IsImpaired, while the other member is not impaired.
 	Impairment
 )
 
-var defectDescriptions = [...]string{NoDefect: "no defect", SlowLink: "a slow link", CutLink: "a cut link", Impairment: "an impairment"}
+var defectDescriptions = [...]string{
+	NoDefect: "no defect", DistantSite: "a distant site", SlowLink: "a slow link", CutLink: "a cut link",
+	UnreachableSite: "an unreachable site", Impairment: "an impairment",
+}
 
 func (d Defect) String() string { return defectDescriptions[d] }
 
@@ -79,17 +88,21 @@ func (f Fitness) FindDefect(other Fitness) Defect {
 
 // CanReplace reports whether a member with f may take over from a leader that it need not be fitter than.
 func (f Fitness) CanReplace(leader Fitness) bool {
-	return !f.IsImpaired && f.FindDefect(leader) == NoDefect
+	return !f.IsImpaired && f.FindDefect(leader) <= DistantSite
 }
 
 func (f Fitness) findOwnDefect(other Fitness) Defect {
 	switch {
 	case f.IsImpaired && !other.IsImpaired:
 		return Impairment
+	case f.Reach.SiteCount < other.Reach.StableSiteCount:
+		return UnreachableSite
 	case f.Links.Cut&^other.Links.Cut != 0:
 		return CutLink
 	case f.Links.Slow&^other.Links.Delayed != 0:
 		return SlowLink
+	case f.Reach.SiteCount <= other.Reach.SiteCount && f.Reach.isFartherThan(other.Reach):
+		return DistantSite
 	default:
 		return NoDefect
 	}

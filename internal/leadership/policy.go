@@ -6,6 +6,9 @@
 // Raft messages. A member never decides that a fault is its own: it cannot tell a cut link from a group that is down.
 // The leader compares the reports, and a fault that all members share moves nothing.
 //
+// With sites, the Fitness includes the member's Reach. That keeps the leader where it reaches every site, and otherwise
+// at the preferred site or nearest to a majority.
+//
 // Leadership is never needed for safety, so a wrong decision costs only the pause of a transfer.
 package leadership
 
@@ -15,8 +18,13 @@ import (
 	"github.com/bilmora/genpin/internal/membership"
 )
 
-// slowLinkDuration is how long a link must be slow before it moves the leadership, because a burst of load looks the same.
-const slowLinkDuration = 3 * time.Second
+const (
+	// slowLinkDuration is how long a link must be slow, or a site distant, before that moves the leadership, because a
+	// burst of load looks the same.
+	slowLinkDuration = 3 * time.Second
+	// unreachableSiteDuration exceeds the time by which two members differ in reporting the loss of a site.
+	unreachableSiteDuration = 300 * time.Millisecond
+)
 
 // Follower is what a leader knows of another member.
 type Follower struct {
@@ -34,7 +42,7 @@ type Follower struct {
 // Observe records that the leader has had leaderFitness, and the follower its Fitness, for elapsed.
 func (f *Follower) Observe(leaderFitness Fitness, elapsed time.Duration) {
 	current := leaderFitness.FindDefect(f.Fitness)
-	for defect := SlowLink; defect <= Impairment; defect++ {
+	for defect := DistantSite; defect <= Impairment; defect++ {
 		f.defectDurations[defect] += elapsed
 		if defect > current {
 			f.defectDurations[defect] = 0
@@ -44,7 +52,10 @@ func (f *Follower) Observe(leaderFitness Fitness, elapsed time.Duration) {
 
 // findLastingDefect returns the most severe defect of the leader, relative to f, that has lasted long enough.
 func (f *Follower) findLastingDefect(maxReportAge time.Duration) Defect {
-	minDurations := [...]time.Duration{SlowLink: max(slowLinkDuration, maxReportAge), CutLink: maxReportAge, Impairment: 0}
+	minDurations := [...]time.Duration{
+		DistantSite: max(slowLinkDuration, maxReportAge), SlowLink: max(slowLinkDuration, maxReportAge),
+		CutLink: maxReportAge, UnreachableSite: unreachableSiteDuration, Impairment: 0,
+	}
 	for defect := Impairment; defect > NoDefect; defect-- {
 		if f.defectDurations[defect] > minDurations[defect] {
 			return defect
@@ -72,7 +83,8 @@ type Leader struct {
 //
 //  1. A leader with a stalled disk yields to the member with the longest log, however unfit.
 //  2. The preferred member takes over.
-//  3. A leader with a lasting defect relative to some followers yields to the fittest of them.
+//  3. A leader with a lasting defect relative to some followers yields to the fittest of them. DistantSite does not
+//     count while a member is preferred.
 //
 // Rules 2 and 3 consider only followers that are caught up and CanReplace the leader. They cannot undo each
 // other, because of two members at most one has a defect.
@@ -90,7 +102,9 @@ func SelectLeader(leader Leader, followers []Follower) (membership.ID, Defect) {
 			return follower.ID, follower.findLastingDefect(leader.MaxReportAge)
 		}
 		isFittest := fittest == nil || fittest.Fitness.FindDefect(follower.Fitness) != NoDefect
-		if isFittest && follower.findLastingDefect(leader.MaxReportAge) != NoDefect {
+		defect := follower.findLastingDefect(leader.MaxReportAge)
+		isOverruled := defect == DistantSite && leader.PreferredID != 0
+		if isFittest && defect != NoDefect && !isOverruled {
 			fittest = follower
 		}
 	}

@@ -48,8 +48,6 @@ type Options struct {
 	Network Network
 	// Process is what failpoints act on. It defaults to fault.SystemProcess.
 	Process fault.Process
-	// Timing defaults to the profile of one site.
-	Timing timing.Profile
 	// LogHandler defaults to text on standard error.
 	LogHandler slog.Handler
 }
@@ -66,8 +64,9 @@ type Node struct {
 	Logger *slog.Logger
 	// Members has the outbox nodes and the coordinators. The roles take them from here, never from Config.
 	Members membership.Cluster
-	// Timing has the timeouts that depend on the network.
+	// Timing has the timeouts that depend on the network. They follow what Sites measures during Serve.
 	Timing timing.Profile
+	Sites  *SiteMonitor
 	// Directory exists in FS and belongs entirely to the role. A gateway has none.
 	Directory string
 	// Format1Shard is the shard of a store directory that was created for one shard. It is nil for any other directory.
@@ -112,7 +111,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		Config: config, Spec: spec, Name: name, Members: members, Timing: options.Timing,
+		Config: config, Spec: spec, Name: name, Members: members, Timing: timing.NewProfile(),
 		FS:                cmp.Or(options.FS, vfs.Default),
 		Metrics:           prometheus.NewRegistry(),
 		UnsafeSkipMembers: options.UnsafeSkipMembers,
@@ -140,6 +139,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 		}
 	}
 	n.Dialer = newDialer(cmp.Or[Network](options.Network, SystemNetwork{}), config, name, n.credentials, n.Faults)
+	n.Sites = newSiteMonitor(n)
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.GRPC = n.newGRPCServer()
 	genpinv1.RegisterFormatServiceServer(n.GRPC, &n.formatGuard)

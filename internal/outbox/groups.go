@@ -4,10 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/feed"
@@ -55,7 +58,8 @@ func newGroups(env *environment) (*groups, error) {
 	outbox := &n.Config.Outbox
 	host, err := replication.NewHost(replication.HostConfig{
 		Name: n.Name, Members: n.Members.OutboxSets[n.Spec.Set], FS: n.FS, Directory: n.Directory, Logger: n.Logger,
-		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, TickInterval: n.Timing.GetRaftTick(),
+		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, Timing: n.Timing,
+		GetReach: func() leadership.Reach { return n.Sites.GetReach(n.Members.OutboxSets[n.Spec.Set]) },
 	})
 	if err != nil {
 		return nil, err
@@ -157,10 +161,13 @@ func (g *groups) listFeedPartitions() (partitions []feed.Partition) {
 	return partitions
 }
 
-// isLeaderWithFollowers reports whether this node leads the set's first partition together with a follower, which it needs for a majority.
+// isLeaderWithFollowers reports whether this node leads the set's first partition and has a follower at its site.
 func (g *groups) isLeaderWithFollowers() bool {
 	first := g.livePartitions[0]
-	return len(first.route.Members) > 1 && first.group.GetTermState().IsLeader
+	hasLocalPeer := slices.ContainsFunc(g.node.Members.OutboxSets[g.node.Spec.Set].ListMembers(), func(member membership.Member) bool {
+		return member.Site == g.node.Spec.Site && member.Name != g.node.Name
+	})
+	return hasLocalPeer && first.group.GetTermState().IsLeader
 }
 
 func (g *groups) getBulkRoute() *router.Route {
@@ -189,7 +196,7 @@ func (g *groups) selectPartition(stream string) *partitionRoute {
 
 // assignPreferredLeaders keeps set 0's partitions on the sequencer's leader, where a commit reaches the
 // sequencer and a cut reaches the producer with no message. Other sets spread their leaders, which
-// spreads their network traffic. See journal/outbox-log.md.
+// spreads their network traffic, unless the sites decide. See journal/outbox-log.md.
 func (g *groups) assignPreferredLeaders(ctx context.Context) error {
 	for {
 		var leadership replication.Leadership
@@ -202,7 +209,7 @@ func (g *groups) assignPreferredLeaders(ctx context.Context) error {
 		}
 		for _, member := range g.allPartitions {
 			preferred := leadership.Leader
-			if g.sequencer == nil {
+			if g.sequencer == nil && g.node.Spec.Site == "" {
 				preferred = members[member.index%len(members)]
 			}
 			if err := member.group.SetPreferredLeader(preferred); err != nil {

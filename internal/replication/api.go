@@ -9,7 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/bilmora/genpin/internal/leadership"
 	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/timing"
 )
 
 // MaxEntryBytes is the largest proposal.
@@ -29,9 +31,12 @@ type HostConfig struct {
 	Dial func(member string) (*grpc.ClientConn, error)
 	// Registrar receives the replication service in NewHost.
 	Registrar grpc.ServiceRegistrar
-	// TickInterval is timing.Profile.GetRaftTick, by default that of one site. Heartbeats are 2 ticks apart, and the election timeout is
-	// 13 to 16 ticks in a group of 3 that had a leader.
+	// Timing gives the length of a tick, unless TickInterval is set. Heartbeats are 2 ticks apart, and the election
+	// timeout is 13 to 16 ticks in a group of 3 that had a leader.
+	Timing       timing.Profile
 	TickInterval time.Duration
+	// GetReach, if set, is called at every tick for this member's position among the sites.
+	GetReach func() leadership.Reach
 	// FailsOverQuickly halves the heartbeat interval and the followers' election timeout. It is off because it doubles
 	// the idle messages, and a busy leader is deposed sooner. Set it where reads wait for a failover (journal/raft-elections.md).
 	FailsOverQuickly bool

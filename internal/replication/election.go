@@ -40,8 +40,11 @@ type electionState struct {
 // impaired or less fit than the last leader.
 func (m *member) getRank() (rank uint64) {
 	fitness := m.election.fitness
+	leaderFitness := m.peers[m.election.lastLeader].fitness
+	// The last leader usually had the best site, and a lost site makes every other member reach fewer.
+	leaderFitness.Reach = fitness.Reach
 	hasLeaderReport := m.election.lastLeader != raft.None && m.election.lastLeader != m.id
-	isLessFit := hasLeaderReport && fitness.FindDefect(m.peers[m.election.lastLeader].fitness) != leadership.NoDefect
+	isLessFit := hasLeaderReport && fitness.FindDefect(leaderFitness) != leadership.NoDefect
 	if fitness.IsImpaired || isLessFit {
 		rank = uint64(len(m.log.voters))
 	}

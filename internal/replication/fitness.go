@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/replication/replicationpb"
 )
 
 // SetImpaired says whether this process cannot do a leader's work. An impaired member still votes and replicates, but
@@ -24,7 +25,37 @@ type linkReport struct {
 
 func (h *Host) getFitness() leadership.Fitness {
 	hasDiskFault := h.getDiskSpace() != SpaceSufficient || h.failedGroupCount.Load() > 0
-	return leadership.Fitness{IsImpaired: h.isImpaired.Load() || hasDiskFault, Links: h.linkReport.Load().links}
+	return leadership.Fitness{
+		IsImpaired: h.isImpaired.Load() || hasDiskFault, Links: h.linkReport.Load().links, Reach: *h.reach.Load(),
+	}
+}
+
+func encodeFitness(fitness leadership.Fitness, wire *replicationpb.ReplicationMessage) {
+	wire.Impaired = fitness.IsImpaired
+	wire.CutLinks = uint64(fitness.Links.Cut)
+	wire.SlowLinks = uint64(fitness.Links.Slow)
+	wire.DelayedLinks = uint64(fitness.Links.Delayed)
+	wire.SiteCount = uint32(fitness.Reach.SiteCount)
+	wire.StableSiteCount = uint32(fitness.Reach.StableSiteCount)
+	wire.AtPreferredSite = fitness.Reach.IsPreferred
+	wire.DistanceUs = uint64(fitness.Reach.Distance.Microseconds())
+}
+
+func decodeFitness(wire *replicationpb.ReplicationMessage) leadership.Fitness {
+	return leadership.Fitness{
+		IsImpaired: wire.Impaired,
+		Links: leadership.Links{
+			Cut:     leadership.LinkSet(wire.CutLinks),
+			Slow:    leadership.LinkSet(wire.SlowLinks),
+			Delayed: leadership.LinkSet(wire.DelayedLinks),
+		},
+		Reach: leadership.Reach{
+			SiteCount:       int(wire.SiteCount),
+			StableSiteCount: int(wire.StableSiteCount),
+			IsPreferred:     wire.AtPreferredSite,
+			Distance:        time.Duration(wire.DistanceUs) * time.Microsecond,
+		},
+	}
 }
 
 // SetPreferredLeader makes this member, while it leads, transfer leadership to member once that is

@@ -148,7 +148,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 		isDamaged: d.isDamaged, damagedTerm: d.damagedTerm, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
 		defersCommitNotices: g.config.DefersCommitNotices, failsOverQuickly: g.host.config.FailsOverQuickly,
 		silenceTicks: defaultSilenceTicks, resumesFromMinority: g.config.ResumesFromMinority, usesReserve: g.config.UsesReserve, applied: applied,
-		tickInterval: g.host.config.TickInterval, logHandover: g.logHandover,
+		tickInterval: g.host.getTickInterval(), logHandover: g.logHandover,
 	}, log)}
 
 	g.setIncarnation(current)
@@ -250,6 +250,7 @@ func (g *Group) publishOutput() {
 	m.allowedTrimIndex, m.election.preferredLeader = g.allowedTrimIndex, g.preferredLeader
 	m.diskSpace = g.host.getDiskSpace()
 	m.election.fitness = g.host.getFitness()
+	m.tickInterval = g.host.getTickInterval()
 	m.election.maxReportAge = g.host.linkReport.Load().maxAge
 	for _, outgoing := range m.outgoing {
 		g.host.links[outgoing.to].enqueue(g, current, outgoing)

@@ -24,11 +24,12 @@ const (
 // handoverState is what a leader needs to hand over. It is reset whenever the leadership changes.
 type handoverState struct {
 	// followers are in the order of their ids. caughtUpTickCounts has the same indexes.
-	followers           []leadership.Follower
-	caughtUpTickCounts  []int
-	ownMatchIndex       uint64
-	previousCommitIndex uint64
-	nextTransferTick    uint64
+	followers          []leadership.Follower
+	caughtUpTickCounts []int
+	ownMatchIndex      uint64
+	// pastCommitIndexes has the commit index of each earlier tick, the latest first.
+	pastCommitIndexes [electionTicks]uint64
+	nextTransferTick  uint64
 	// lastRepetitionTick is the last tick at which a leader with a defect may repeat the current transfer.
 	lastRepetitionTick uint64
 	isTransferring     bool
@@ -80,7 +81,8 @@ func (m *member) observeFollowers() {
 			m.observeFollower(slices.IndexFunc(h.followers, func(f leadership.Follower) bool { return f.ID == id }), progress.Match)
 		}
 	})
-	h.previousCommitIndex = m.commitIndex
+	copy(h.pastCommitIndexes[1:], h.pastCommitIndexes[:])
+	h.pastCommitIndexes[0] = m.commitIndex
 }
 
 func (m *member) observeFollower(index int, matchIndex uint64) {
@@ -93,7 +95,9 @@ func (m *member) observeFollower(index int, matchIndex uint64) {
 		follower.MatchIndex = 0
 	}
 	h.caughtUpTickCounts[index]++
-	if follower.MatchIndex < max(h.previousCommitIndex, 1) {
+	// A follower outside the nearest majority trails the commit index by up to its distance.
+	distanceTicks := int((peer.fitness.Reach.Distance + m.tickInterval - 1) / m.tickInterval)
+	if follower.MatchIndex < max(h.pastCommitIndexes[min(distanceTicks, electionTicks-1)], 1) {
 		h.caughtUpTickCounts[index] = 0
 	}
 	follower.IsCaughtUp = h.caughtUpTickCounts[index] >= caughtUpTicks

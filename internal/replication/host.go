@@ -9,12 +9,12 @@ import (
 	"regexp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bilmora/genpin/internal/leadership"
 	"github.com/bilmora/genpin/internal/replication/replicationpb"
-	"github.com/bilmora/genpin/internal/timing"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -42,6 +42,7 @@ type Host struct {
 	isStarted  atomic.Bool
 	isImpaired atomic.Bool
 	linkReport atomic.Pointer[linkReport]
+	reach      atomic.Pointer[leadership.Reach]
 	diskSpace  atomic.Int32
 	// failedGroupCount counts the groups with a storageFailure.
 	failedGroupCount atomic.Int32
@@ -54,13 +55,13 @@ func NewHost(config HostConfig) (*Host, error) {
 	if err := validateHostConfig(config); err != nil {
 		return nil, err
 	}
-	config.TickInterval = cmp.Or(config.TickInterval, timing.Profile{}.GetRaftTick())
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &Host{
 		config: config, id: config.Members.FindByName(config.Name).ID, voters: config.Members.ListIDs(),
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	h.SetLinks(leadership.Links{}, 0)
+	h.reach.Store(&leadership.Reach{})
 	h.links = make([]*link, slices.Max(h.voters)+1)
 	for _, member := range config.Members.ListMembers() {
 		if member.ID != h.id {
@@ -160,10 +161,17 @@ func (h *Host) Run(ctx context.Context) error {
 	return workers.Wait()
 }
 
+func (h *Host) getTickInterval() time.Duration {
+	return cmp.Or(h.config.TickInterval, h.config.Timing.GetRaftTick())
+}
+
 // runTicker drops the ticks that a paused process misses, so that a resumed follower reads its
 // leader's messages before its election timeout expires.
 func (h *Host) runTicker(ctx context.Context) {
-	for tickCount := 1; wait.SleepAligned(ctx, h.config.TickInterval) == nil; tickCount++ {
+	for tickCount := 1; wait.SleepAligned(ctx, h.getTickInterval()) == nil; tickCount++ {
+		if h.config.GetReach != nil {
+			h.reach.Store(new(h.config.GetReach()))
+		}
 		for _, g := range h.groups {
 			g.stepMember(func(m *member) {
 				// Leaders take their ticks in batches, so that the heartbeats of all groups share a frame.

@@ -142,7 +142,7 @@ func (l *link) run(ctx context.Context) {
 	defer l.loaders.Wait()
 	for ctx.Err() == nil {
 		err := l.runStream(ctx)
-		delay := l.host.config.TickInterval
+		delay := l.host.getTickInterval()
 		if apierror.GetReason(err) == apierror.IdentityMismatch {
 			// Its code is Unavailable, like that of a peer that is down, but only an operator can end it.
 			l.refusalLog.Do(func() {

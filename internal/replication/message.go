@@ -96,10 +96,9 @@ func encodeMessage(m message, d *disk) ([][]byte, error) {
 	wire := &replicationpb.ReplicationMessage{
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
 		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms),
-		Impaired: m.fitness.IsImpaired, CutLinks: uint64(m.fitness.Links.Cut),
-		SlowLinks: uint64(m.fitness.Links.Slow), DelayedLinks: uint64(m.fitness.Links.Delayed),
 		Serving: m.isServing, Dependent: m.isDependent, Guarantor: m.isGuarantor, Empty: m.isEmpty,
 	}
+	encodeFitness(m.fitness, wire)
 	if m.committed != (entryID{}) {
 		wire.Committed = encodeEntryID(m.committed)
 	}
@@ -186,9 +185,7 @@ func decodeMessage(data []byte, from, to uint64, voters []uint64) (m message, er
 	}
 	m = message{
 		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce,
-		fitness: leadership.Fitness{IsImpaired: wire.Impaired, Links: leadership.Links{
-			Cut: leadership.LinkSet(wire.CutLinks), Slow: leadership.LinkSet(wire.SlowLinks), Delayed: leadership.LinkSet(wire.DelayedLinks),
-		}},
+		fitness: decodeFitness(&wire),
 		report: report{
 			incarnation: wire.Incarnation, term: wire.Term, last: decodeEntryID(wire.Last), isDamaged: wire.Damaged,
 			isServing: wire.Serving, isDependent: wire.Dependent, isGuarantor: wire.Guarantor,

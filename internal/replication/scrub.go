@@ -20,7 +20,7 @@ const (
 // Without it, a corrupt old entry would be found only when another member needs a copy of it.
 func (g *Group) runScrubber(ctx context.Context, current *incarnation) error {
 	var position wal.Position
-	interval := g.host.config.TickInterval * scrubTicks
+	interval := g.host.getTickInterval() * scrubTicks
 	for byteCount := 0; wait.SleepAligned(ctx, interval*time.Duration(max(byteCount/scrubBytes, 1))) == nil; {
 		if byteCount = 0; !g.GetTermState().Serving {
 			continue
@@ -48,7 +48,7 @@ func (g *Group) runScrubber(ctx context.Context, current *incarnation) error {
 func (g *Group) probePeers(ctx context.Context, timeout time.Duration) (mayRepair bool) {
 	deadline := time.Now().Add(timeout)
 	g.stepMember((*member).beginRepairProbe)
-	for isFinished := false; !isFinished && wait.Sleep(ctx, g.host.config.TickInterval) == nil; {
+	for isFinished := false; !isFinished && wait.Sleep(ctx, g.host.getTickInterval()) == nil; {
 		g.stepMember(func(m *member) {
 			if isFinished = time.Now().After(deadline); isFinished {
 				// The responses are of any age if the process was paused.

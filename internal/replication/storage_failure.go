@@ -63,7 +63,7 @@ func (g *Group) waitToReopen(ctx context.Context, err error) {
 		g.host.failedGroupCount.Add(1)
 		g.logger.Error("the disk has failed; retrying", "error", err)
 	}
-	_ = wait.Sleep(ctx, reopenTicks*g.host.config.TickInterval)
+	_ = wait.Sleep(ctx, reopenTicks*g.host.getTickInterval())
 }
 
 func (g *Group) clearStorageFailure() {

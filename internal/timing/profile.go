@@ -1,22 +1,39 @@
 package timing
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // Profile derives the timeouts that depend on the network. Each is a base, which covers scheduling, disks and queues,
-// plus the round trips that the operation needs. The zero value is the profile of one site.
-type Profile struct {
-	// RoundTrip is the longest expected round trip between two nodes. Within one site it is negligible, and 0.
-	RoundTrip time.Duration
+// plus the round trips that the operation needs. The zero value is the profile of one site. The copies of a Profile
+// share its round trip, and are safe for concurrent use.
+type Profile struct{ roundTrip *atomic.Int64 }
+
+// NewProfile returns a profile whose round trip is 0 until SetRoundTrip.
+func NewProfile() Profile { return Profile{roundTrip: new(atomic.Int64)} }
+
+// SetRoundTrip sets the longest expected round trip to a member of a Raft group. p must come from NewProfile.
+func (p Profile) SetRoundTrip(roundTrip time.Duration) {
+	p.roundTrip.Store(int64(roundTrip.Round(time.Millisecond)))
+}
+
+// GetRoundTrip returns the value of SetRoundTrip. Within one site the round trip is negligible, and 0.
+func (p Profile) GetRoundTrip() time.Duration {
+	if p.roundTrip == nil {
+		return 0
+	}
+	return time.Duration(p.roundTrip.Load())
 }
 
 // Extend returns the timeout of an operation that may take base within one site, and has roundTripCount round trips.
 func (p Profile) Extend(base time.Duration, roundTripCount int) time.Duration {
-	return base + time.Duration(roundTripCount)*p.RoundTrip
+	return base + time.Duration(roundTripCount)*p.GetRoundTrip()
 }
 
 // GetRaftTick returns the unit of Raft's timeouts. A follower of the coordinators campaigns after 7 ticks, and a peer
-// counts as silent after 4, so a tick is at least half a round trip.
-func (p Profile) GetRaftTick() time.Duration { return max(25*time.Millisecond, p.RoundTrip/2) }
+// counts as silent after 4, so a tick is at least a third of a round trip.
+func (p Profile) GetRaftTick() time.Duration { return max(25*time.Millisecond, p.GetRoundTrip()/3) }
 
 // GetElectionTimeout returns how long a group usually takes to replace a silent leader: 16 ticks to notice, and a round
 // trip each for the pre-vote, the vote and the first entry.

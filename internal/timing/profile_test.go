@@ -18,7 +18,8 @@ func TestProfileOfOneSite(t *testing.T) {
 
 func TestTimeoutsKeepTheirOrderAtEveryRoundTrip(t *testing.T) {
 	for roundTrip := time.Duration(0); roundTrip <= time.Second; roundTrip += time.Millisecond {
-		profile := Profile{RoundTrip: roundTrip}
+		profile := NewProfile()
+		profile.SetRoundTrip(roundTrip)
 		require.Greater(t, profile.GetSlowRoundTrip()/2, roundTrip, "an ordinary link must be prompt")
 		require.Greater(t, profile.GetPeerTimeout(), profile.GetSlowRoundTrip(), "a slow link must not be cut")
 		require.Greater(t, 4*profile.GetRaftTick(), roundTrip, "a peer must not be silent")

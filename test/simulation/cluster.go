@@ -120,13 +120,13 @@ func (c *Cluster) enableTLS() {
 }
 
 // ListNodes returns the names of the nodes that match any of terms, in the order of the cluster file. A term is a
-// node's name, a role, a store, or "all".
+// node's name, a role, a store, a site, or "all".
 func (c *Cluster) ListNodes(terms ...string) (names []string) {
 	c.T.Helper()
 	isMatched := map[string]bool{}
 	for _, spec := range c.Config.ListNodes() {
 		for _, term := range terms {
-			if slices.Contains([]string{spec.Name, string(spec.Role), string(spec.Store), "all"}, term) {
+			if slices.Contains([]string{spec.Name, string(spec.Role), string(spec.Store), spec.Site, "all"}, term) {
 				isMatched[term] = true
 				names = append(names, spec.Name)
 			}

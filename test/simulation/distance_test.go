@@ -9,17 +9,24 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/bilmora/genpin/internal/timing"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/test/simulation"
 )
 
 // With the profile of one site, the gateways never pass their health check at this distance.
-func TestDistantSitesServeAndKeepTheirLeadersWithTheirProfile(t *testing.T) {
+func TestDistantSitesServeAndKeepTheirLeadersWithMeasuredTimeouts(t *testing.T) {
 	t.Parallel()
 	const roundTrip = 180 * time.Millisecond
-	simulation.Run(t, simulation.Options{IsStopped: true}, func(c *simulation.Cluster) {
-		c.Platform.Timing = timing.Profile{RoundTrip: roundTrip}
-		// No two outbox nodes or coordinators share a site. All other nodes are at one more.
+	// No two outbox nodes or coordinators share a site. All other nodes are at one more.
+	assignSites := func(config *cluster.Config) {
+		for _, spec := range config.ListNodes() {
+			spec.Site = spec.Name
+			if spec.Role == cluster.RoleStore || spec.Role == cluster.RoleGateway {
+				spec.Site = "readers"
+			}
+		}
+	}
+	simulation.Run(t, simulation.Options{IsStopped: true, Configure: assignSites}, func(c *simulation.Cluster) {
 		members := c.ListNodes("outbox", "coordinator")
 		for index, member := range members {
 			c.SetRoundTrip([]string{member}, append([]string{"store", "gateway"}, members[:index]...), roundTrip)

@@ -11,7 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/timing"
 	"github.com/bilmora/genpin/test/simulation/simbucket"
 	"github.com/bilmora/genpin/test/simulation/simdisk"
 	"github.com/bilmora/genpin/test/simulation/simnet"
@@ -28,8 +27,6 @@ const (
 
 // Platform is the machines of one cluster, and implements supervisor.Platform. Each node has its own machine.
 type Platform struct {
-	// Timing is the profile of the nodes that start from now on.
-	Timing timing.Profile
 	// Stack is the network of clients and tools. They share a machine.
 	*simnet.Stack
 	Seed uint64

@@ -94,7 +94,6 @@ func (p *Platform) StartProcess(command supervisor.Command) (supervisor.Process,
 	}
 	config.BackupURL = p.Bucket.NewURL(started.admitBucketRequest)
 	options := node.Options{FS: m.disk, Network: started.stack, Process: started, LogHandler: newLogHandler(started)}
-	options.Timing = p.Timing
 	ctx, cancel := context.WithCancel(wait.WithSimulatedProcess(context.Background(), started))
 	started.cancel = cancel
 	go func() {

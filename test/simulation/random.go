@@ -28,13 +28,6 @@ const (
 	randomLabel = 0xc1 << 56
 )
 
-// siteRoundTrips has the round trip between each two of three sites.
-var siteRoundTrips = [3][3]time.Duration{
-	{0, 30 * time.Millisecond, 40 * time.Millisecond},
-	{30 * time.Millisecond, 0, 66 * time.Millisecond},
-	{40 * time.Millisecond, 66 * time.Millisecond, 0},
-}
-
 // RunRandomFaults draws a cluster, a workload and a schedule of faults from the platform's seed, and returns what the
 // audit's checker finds. Each wait for the cluster after a fault may take RecoveryTimeout.
 func RunRandomFaults(t *testing.T, platform *Platform) *checker.Report {
@@ -87,12 +80,15 @@ func drawCluster(random *rand.Rand) audit.LocalOptions {
 }
 
 // spreadOverSites assigns the nodes to three sites in turn, so that no two members of a group or replicas of a shard
-// share one.
+// share one. With an odd seed the cluster file does not name the sites.
 func (p *Platform) spreadOverSites(config *cluster.Config) {
 	nodes := config.ListNodes()
 	for index, spec := range nodes {
+		if p.Seed%2 == 0 {
+			spec.Site = cluster.GetGeneratedSite(index % 3)
+		}
 		for otherIndex, other := range nodes {
-			p.SetRoundTrip(spec.Name, other.Name, siteRoundTrips[index%3][otherIndex%3])
+			p.SetRoundTrip(spec.Name, other.Name, SiteRoundTrips[index%3][otherIndex%3])
 		}
 	}
 }

@@ -265,7 +265,9 @@ type ReplicaIdentity struct {
 	Store   Store                  `protobuf:"varint,3,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	Shard   uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Random per process start.
-	Incarnation   uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The node's site. If it is empty, that of the coordinator's cluster file applies.
+	Site          string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -333,6 +335,13 @@ func (x *ReplicaIdentity) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *ReplicaIdentity) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type ReplicaDirective struct {
@@ -458,7 +467,9 @@ type ReplicaRoute struct {
 	Store   Store                  `protobuf:"varint,3,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	Shard   uint32                 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	// Publication waits for this replica, so it has every published generation. Prefer it for reads.
-	IsAwaited     bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
+	IsAwaited bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
+	// Empty in a cluster without sites.
+	Site          string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -526,6 +537,13 @@ func (x *ReplicaRoute) GetIsAwaited() bool {
 		return x.IsAwaited
 	}
 	return false
+}
+
+func (x *ReplicaRoute) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 type ConfirmRequest struct {
@@ -1035,7 +1053,9 @@ type CoordinatorStatus struct {
 	// The version of the placement that moves refers to. It is 0 until the hosts have had time to reach a new leader.
 	PlacementVersion uint64 `protobuf:"varint,22,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// The streams that follow a source. The lag of each is that of the outbox.
-	Sources       []*SourceState `protobuf:"bytes,30,rep,name=sources,proto3" json:"sources,omitempty"`
+	Sources []*SourceState `protobuf:"bytes,30,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The sites that have replicas, by name. Empty in a cluster without sites.
+	SiteProgress  []*SiteProgress `protobuf:"bytes,31,rep,name=site_progress,json=siteProgress,proto3" json:"site_progress,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1154,6 +1174,93 @@ func (x *CoordinatorStatus) GetSources() []*SourceState {
 	return nil
 }
 
+func (x *CoordinatorStatus) GetSiteProgress() []*SiteProgress {
+	if x != nil {
+		return x.SiteProgress
+	}
+	return nil
+}
+
+type SiteProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// From the coordinator leader, without load. Absent for its own site.
+	RoundTrip *durationpb.Duration `protobuf:"bytes,2,opt,name=round_trip,json=roundTrip,proto3" json:"round_trip,omitempty"`
+	// Publication waits for the site's replicas. It does not while most of them trail those of another site.
+	IsAwaited bool `protobuf:"varint,3,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
+	// The lowest among the shards that the site serves, each on its newest replica there. 0 if it serves none.
+	DurableGeneration uint64 `protobuf:"varint,4,opt,name=durable_generation,json=durableGeneration,proto3" json:"durable_generation,omitempty"`
+	// For how long the site has lacked a generation that all shards have at some site. It includes the site's distance.
+	Lag           *durationpb.Duration `protobuf:"bytes,5,opt,name=lag,proto3" json:"lag,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteProgress) Reset() {
+	*x = SiteProgress{}
+	mi := &file_genpin_v1_coordinator_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteProgress) ProtoMessage() {}
+
+func (x *SiteProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_coordinator_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
+func (*SiteProgress) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_coordinator_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SiteProgress) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *SiteProgress) GetRoundTrip() *durationpb.Duration {
+	if x != nil {
+		return x.RoundTrip
+	}
+	return nil
+}
+
+func (x *SiteProgress) GetIsAwaited() bool {
+	if x != nil {
+		return x.IsAwaited
+	}
+	return false
+}
+
+func (x *SiteProgress) GetDurableGeneration() uint64 {
+	if x != nil {
+		return x.DurableGeneration
+	}
+	return 0
+}
+
+func (x *SiteProgress) GetLag() *durationpb.Duration {
+	if x != nil {
+		return x.Lag
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The latest report, with its identity.
@@ -1167,7 +1274,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_genpin_v1_coordinator_proto_msgTypes[12]
+	mi := &file_genpin_v1_coordinator_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1179,7 +1286,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_coordinator_proto_msgTypes[12]
+	mi := &file_genpin_v1_coordinator_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1192,7 +1299,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_coordinator_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_coordinator_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaStatus) GetReport() *ReplicaReport {
@@ -1250,13 +1357,14 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x12awaited_outbox_set\x18\x0f \x01(\rH\x00R\x10awaitedOutboxSet\x88\x01\x01\x121\n" +
 	"\x12invalid_item_count\x18\x11 \x01(\x04H\x01R\x10invalidItemCount\x88\x01\x01B\x15\n" +
 	"\x13_awaited_outbox_setB\x15\n" +
-	"\x13_invalid_item_countJ\x04\b\x10\x10\x11\"\x9f\x01\n" +
+	"\x13_invalid_item_countJ\x04\b\x10\x10\x11\"\xb3\x01\n" +
 	"\x0fReplicaIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x99\x03\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\"\x99\x03\n" +
 	"\x10ReplicaDirective\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1267,14 +1375,15 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x0fhead_generation\x18\x06 \x01(\x04R\x0eheadGeneration\x12/\n" +
 	"\x13required_generation\x18\a \x01(\x04R\x12requiredGeneration\x128\n" +
 	"\x18verified_head_generation\x18\t \x01(\x04R\x16verifiedHeadGeneration\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\b\x10\t\"\x99\x01\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\b\x10\t\"\xad\x01\n" +
 	"\fReplicaRoute\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
-	"is_awaited\x18\x05 \x01(\bR\tisAwaited\"b\n" +
+	"is_awaited\x18\x05 \x01(\bR\tisAwaited\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\"b\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1313,7 +1422,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"RouteTable\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.genpin.v1.ReplicaRouteR\breplicas\"\x1d\n" +
-	"\x1bGetCoordinatorStatusRequest\"\xc2\x04\n" +
+	"\x1bGetCoordinatorStatusRequest\"\x80\x05\n" +
 	"\x11CoordinatorStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12,\n" +
 	"\x05group\x18\x02 \x01(\v2\x16.genpin.v1.GroupStatusR\x05group\x128\n" +
@@ -1327,7 +1436,16 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05hosts\x18\x14 \x03(\v2\x15.genpin.v1.HostStatusR\x05hosts\x12*\n" +
 	"\x05moves\x18\x15 \x03(\v2\x14.genpin.v1.ShardMoveR\x05moves\x12+\n" +
 	"\x11placement_version\x18\x16 \x01(\x04R\x10placementVersion\x120\n" +
-	"\asources\x18\x1e \x03(\v2\x16.genpin.v1.SourceStateR\asources\"\xbc\x01\n" +
+	"\asources\x18\x1e \x03(\v2\x16.genpin.v1.SourceStateR\asources\x12<\n" +
+	"\rsite_progress\x18\x1f \x03(\v2\x17.genpin.v1.SiteProgressR\fsiteProgress\"\xd7\x01\n" +
+	"\fSiteProgress\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x128\n" +
+	"\n" +
+	"round_trip\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\troundTrip\x12\x1d\n" +
+	"\n" +
+	"is_awaited\x18\x03 \x01(\bR\tisAwaited\x12-\n" +
+	"\x12durable_generation\x18\x04 \x01(\x04R\x11durableGeneration\x12+\n" +
+	"\x03lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03lag\"\xbc\x01\n" +
 	"\rReplicaStatus\x120\n" +
 	"\x06report\x18\x01 \x01(\v2\x18.genpin.v1.ReplicaReportR\x06report\x12\x1c\n" +
 	"\n" +
@@ -1360,7 +1478,7 @@ func file_genpin_v1_coordinator_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_coordinator_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_genpin_v1_coordinator_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(ReplicaPhase)(0),                   // 0: genpin.v1.ReplicaPhase
 	(*ReplicaReport)(nil),               // 1: genpin.v1.ReplicaReport
@@ -1375,56 +1493,60 @@ var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(*RouteTable)(nil),                  // 10: genpin.v1.RouteTable
 	(*GetCoordinatorStatusRequest)(nil), // 11: genpin.v1.GetCoordinatorStatusRequest
 	(*CoordinatorStatus)(nil),           // 12: genpin.v1.CoordinatorStatus
-	(*ReplicaStatus)(nil),               // 13: genpin.v1.ReplicaStatus
-	(Store)(0),                          // 14: genpin.v1.Store
-	(*Epoch)(nil),                       // 15: genpin.v1.Epoch
-	(*durationpb.Duration)(nil),         // 16: google.protobuf.Duration
-	(*SourceList)(nil),                  // 17: genpin.v1.SourceList
-	(*PublicationBlocker)(nil),          // 18: genpin.v1.PublicationBlocker
-	(*GroupStatus)(nil),                 // 19: genpin.v1.GroupStatus
-	(*HostStatus)(nil),                  // 20: genpin.v1.HostStatus
-	(*ShardMove)(nil),                   // 21: genpin.v1.ShardMove
-	(*SourceState)(nil),                 // 22: genpin.v1.SourceState
+	(*SiteProgress)(nil),                // 13: genpin.v1.SiteProgress
+	(*ReplicaStatus)(nil),               // 14: genpin.v1.ReplicaStatus
+	(Store)(0),                          // 15: genpin.v1.Store
+	(*Epoch)(nil),                       // 16: genpin.v1.Epoch
+	(*durationpb.Duration)(nil),         // 17: google.protobuf.Duration
+	(*SourceList)(nil),                  // 18: genpin.v1.SourceList
+	(*PublicationBlocker)(nil),          // 19: genpin.v1.PublicationBlocker
+	(*GroupStatus)(nil),                 // 20: genpin.v1.GroupStatus
+	(*HostStatus)(nil),                  // 21: genpin.v1.HostStatus
+	(*ShardMove)(nil),                   // 22: genpin.v1.ShardMove
+	(*SourceState)(nil),                 // 23: genpin.v1.SourceState
 }
 var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.ReplicaReport.identity:type_name -> genpin.v1.ReplicaIdentity
 	0,  // 1: genpin.v1.ReplicaReport.phase:type_name -> genpin.v1.ReplicaPhase
-	14, // 2: genpin.v1.ReplicaIdentity.store:type_name -> genpin.v1.Store
+	15, // 2: genpin.v1.ReplicaIdentity.store:type_name -> genpin.v1.Store
 	4,  // 3: genpin.v1.ReplicaDirective.peers:type_name -> genpin.v1.ReplicaRoute
-	15, // 4: genpin.v1.ReplicaDirective.lineage:type_name -> genpin.v1.Epoch
-	14, // 5: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
+	16, // 4: genpin.v1.ReplicaDirective.lineage:type_name -> genpin.v1.Epoch
+	15, // 5: genpin.v1.ReplicaRoute.store:type_name -> genpin.v1.Store
 	7,  // 6: genpin.v1.ConfirmResponse.publication:type_name -> genpin.v1.Publication
-	16, // 7: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
-	16, // 8: genpin.v1.ConfirmResponse.event_staleness:type_name -> google.protobuf.Duration
-	17, // 9: genpin.v1.ConfirmResponse.sources:type_name -> genpin.v1.SourceList
-	18, // 10: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
-	15, // 11: genpin.v1.Publication.lineage:type_name -> genpin.v1.Epoch
+	17, // 7: genpin.v1.ConfirmResponse.staleness:type_name -> google.protobuf.Duration
+	17, // 8: genpin.v1.ConfirmResponse.event_staleness:type_name -> google.protobuf.Duration
+	18, // 9: genpin.v1.ConfirmResponse.sources:type_name -> genpin.v1.SourceList
+	19, // 10: genpin.v1.Publication.blocker:type_name -> genpin.v1.PublicationBlocker
+	16, // 11: genpin.v1.Publication.lineage:type_name -> genpin.v1.Epoch
 	7,  // 12: genpin.v1.PublicationUpdate.publication:type_name -> genpin.v1.Publication
 	10, // 13: genpin.v1.PublicationUpdate.routes:type_name -> genpin.v1.RouteTable
 	4,  // 14: genpin.v1.RouteTable.replicas:type_name -> genpin.v1.ReplicaRoute
-	19, // 15: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
+	20, // 15: genpin.v1.CoordinatorStatus.group:type_name -> genpin.v1.GroupStatus
 	7,  // 16: genpin.v1.CoordinatorStatus.publication:type_name -> genpin.v1.Publication
-	16, // 17: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
-	13, // 18: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
-	16, // 19: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
-	20, // 20: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
-	21, // 21: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
-	22, // 22: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
-	1,  // 23: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
-	16, // 24: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
-	1,  // 25: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
-	5,  // 26: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
-	8,  // 27: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
-	11, // 28: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
-	3,  // 29: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
-	6,  // 30: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
-	9,  // 31: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
-	12, // 32: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
-	29, // [29:33] is the sub-list for method output_type
-	25, // [25:29] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 17: genpin.v1.CoordinatorStatus.staleness:type_name -> google.protobuf.Duration
+	14, // 18: genpin.v1.CoordinatorStatus.replicas:type_name -> genpin.v1.ReplicaStatus
+	17, // 19: genpin.v1.CoordinatorStatus.source_lag:type_name -> google.protobuf.Duration
+	21, // 20: genpin.v1.CoordinatorStatus.hosts:type_name -> genpin.v1.HostStatus
+	22, // 21: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
+	23, // 22: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
+	13, // 23: genpin.v1.CoordinatorStatus.site_progress:type_name -> genpin.v1.SiteProgress
+	17, // 24: genpin.v1.SiteProgress.round_trip:type_name -> google.protobuf.Duration
+	17, // 25: genpin.v1.SiteProgress.lag:type_name -> google.protobuf.Duration
+	1,  // 26: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
+	17, // 27: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
+	1,  // 28: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
+	5,  // 29: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
+	8,  // 30: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
+	11, // 31: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
+	3,  // 32: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
+	6,  // 33: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
+	9,  // 34: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
+	12, // 35: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_coordinator_proto_init() }
@@ -1443,7 +1565,7 @@ func file_genpin_v1_coordinator_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_coordinator_proto_rawDesc), len(file_genpin_v1_coordinator_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,9 @@ const (
 	retryPeriod = 5 * time.Millisecond
 	// leaderRoundPeriod limits the rounds of all gateways together to about 16,000 a second.
 	leaderRoundPeriod = 60 * time.Microsecond
+	// maxSiteSpacing bounds the wait for a round behind an unanswered one. Between sites a round is mostly in transit, so
+	// a share of its duration would only add latency.
+	maxSiteSpacing = time.Millisecond
 	// A coordinator that answers nothing for unresponsiveAfter gets a new connection.
 	unresponsiveAfter = 2 * time.Second
 )
@@ -147,9 +150,16 @@ func (c *Confirmer[T]) GetRoundTime() (dueAt time.Duration, isNeeded bool) {
 		return 0, false
 	}
 	if c.waiters[0].requestedAt <= c.lastRoundAt {
-		return c.lastRoundAt + max(c.minInterval, c.latency.GetSpacing()), true
+		return c.lastRoundAt + max(c.minInterval, c.getSpacing()), true
 	}
 	return c.lastRoundAt + c.minInterval, true
+}
+
+func (c *Confirmer[T]) getSpacing() time.Duration {
+	if c.members[0].specification.Site == "" {
+		return c.latency.GetSpacing()
+	}
+	return min(c.latency.GetSpacing(), maxSiteSpacing)
 }
 
 // GetPriority returns a priority like fanout.Router.FindUrgentStore, if SendRound is due.

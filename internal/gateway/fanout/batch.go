@@ -127,6 +127,10 @@ func (r *Router[T]) sendBatch(b *batch[T]) {
 		h.silentSince = r.now
 	}
 	h.unansweredCount++
+	if !h.isAsked {
+		h.isAsked = true
+		h.askedAt = r.now
+	}
 	b.sentAt = r.now
 	h.sent = append(h.sent, b)
 	h.link.Send(b.message)
@@ -160,6 +164,7 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 	h.unansweredCount = max(h.unansweredCount-1, 0)
 	h.silentSince = r.now
 	h.answeredAt = r.now
+	h.isAsked = false
 	h.failure = nil
 	h.isExcluded = false
 

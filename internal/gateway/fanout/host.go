@@ -14,9 +14,6 @@ import (
 // Reads then fail at once if the shard has no other replica.
 const unresponsiveAfter = 2 * time.Second
 
-// probedReplicaCount idle replicas of each group are probed in one CheckHosts.
-const probedReplicaCount = 2
-
 var (
 	errSilent    = fmt.Errorf("no answer for %s", unresponsiveAfter)
 	errUnlisted  = errors.New("the coordinator no longer lists it")
@@ -27,10 +24,11 @@ var (
 
 // host is one store process and the link to it.
 type host[T Tag] struct {
-	store   genpinv1.Store
-	name    string
-	address string
-	link    Link
+	store     genpinv1.Store
+	name      string
+	address   string
+	link      Link
+	proximity proximity
 
 	// open is the unsent batch that takes further queries, or nil.
 	open *batch[T]
@@ -40,6 +38,9 @@ type host[T Tag] struct {
 	unansweredCount int
 	silentSince     time.Duration
 	answeredAt      time.Duration
+	// isAsked is set from askedAt, when the first message after answeredAt was sent. It outlasts the link.
+	isAsked bool
+	askedAt time.Duration
 	// advancedAt is when the oldest unanswered batch with queries was last answered, and lastAnsweredSentAt is the
 	// latest send time of any answered message.
 	advancedAt         time.Duration
@@ -53,17 +54,16 @@ type host[T Tag] struct {
 	// failure is why the link ended, and isExcluded means that the host gets no queries. Any answer clears both.
 	failure    error
 	isExcluded bool
-	// hasProbeTurn is set only within CheckHosts.
-	hasProbeTurn bool
 }
 
-func (r *Router[T]) findOrAddHost(id genpinv1.Store, name, address string) *host[T] {
+func (r *Router[T]) findOrAddHost(id genpinv1.Store, name, address, site string) *host[T] {
 	for _, h := range r.hosts {
 		if h.store == id && h.name == name && h.address == address {
+			h.proximity = r.findProximity(name, site)
 			return h
 		}
 	}
-	h := &host[T]{store: id, name: name, address: address, answeredAt: r.now}
+	h := &host[T]{store: id, name: name, address: address, answeredAt: r.now, proximity: r.findProximity(name, site)}
 	r.hosts = append(r.hosts, h)
 	r.connectHost(h)
 	return h
@@ -145,41 +145,6 @@ func (r *Router[T]) HasBlockedShard(id genpinv1.Store, timeout time.Duration) bo
 			return h.failure == nil && (!h.isStalled(r.checkedAt) || h.link.IsReceiving()) && !h.isBlocked(timeout)
 		})
 	})
-}
-
-// markProbeTurns takes the replicas of each group in turn, so that the probes of idle hosts do not grow with their number.
-func (r *Router[T]) markProbeTurns() {
-	for index := range r.stores {
-		for _, g := range r.stores[index].groups {
-			for offset := range min(probedReplicaCount, len(g.replicas)) {
-				g.replicas[(r.probeTurn+offset)%len(g.replicas)].host.hasProbeTurn = true
-			}
-		}
-	}
-	r.probeTurn += probedReplicaCount
-}
-
-// getCost orders hosts of one rank, lowest first. It is the expected time to an answer, or 0 if a message to the host
-// is leaving anyway. A host on the gateway's machine wins until it is as much busier as it is nearer.
-func (h *host[T]) getCost() time.Duration {
-	if h.open != nil {
-		return 0
-	}
-	return time.Duration(h.unansweredCount+1) * h.latency.Mean
-}
-
-// CheckHosts probes the hosts that have not answered since the previous call, which was at previousAt.
-// Probes tell a busy host from a paused one, and keep the latency of an unused one current.
-func (r *Router[T]) CheckHosts(previousAt time.Duration) {
-	r.removeExpiredRoutes()
-	r.markProbeTurns()
-	for _, h := range r.hosts {
-		mayProbe := h.hasProbeTurn || h.unansweredCount > 0 || h.failure != nil
-		h.hasProbeTurn = false
-		if mayProbe && h.answeredAt < (previousAt+r.now)/2 {
-			r.sendBatch(r.newBatch(h))
-		}
-	}
 }
 
 func (g *group[T]) getFastestRoundTrip() (fastest time.Duration) {

@@ -134,20 +134,19 @@ func (r *Router[T]) releaseQuery(q *query[T]) {
 // submitQuery calls no handler. If no host takes q, the next CheckQueries reports that.
 func (r *Router[T]) submitQuery(q *query[T]) {
 	q.outageErr = r.getStore(q.group.store).outages.findError(q.shard, r.now)
-	if q.outageErr != nil || !r.assignQuery(q) {
+	if q.outageErr != nil || r.assignQuery(q, 0) == nil {
 		r.scheduleRetry(q, 0)
 	}
 }
 
-// assignQuery adds q to a batch of one more host, and reports whether there was one.
-func (r *Router[T]) assignQuery(q *query[T]) bool {
-	h := q.chooseHost(r.now)
-	if h == nil {
-		return false
+// assignQuery adds q to a batch of one more host, and returns that, or nil. pendingTime is as in chooseHost.
+func (r *Router[T]) assignQuery(q *query[T], pendingTime time.Duration) *host[T] {
+	h := q.chooseHost(r.now, pendingTime)
+	if h != nil {
+		q.pendingHosts = append(q.pendingHosts, h)
+		r.addToBatch(h, q)
 	}
-	q.pendingHosts = append(q.pendingHosts, h)
-	r.addToBatch(h, q)
-	return true
+	return h
 }
 
 func (r *Router[T]) scheduleRetry(q *query[T], delay time.Duration) {
@@ -172,7 +171,13 @@ func (r *Router[T]) continueQuery(q *query[T]) {
 		r.handler.HandleFailure(q.tag, Failure{Err: q.outageErr})
 		return
 	}
-	if len(q.pendingHosts) > 0 || r.assignQuery(q) {
+	if len(q.pendingHosts) > 0 {
+		return
+	}
+	if h := r.assignQuery(q, 0); h != nil {
+		if h.proximity == otherSite && q.available != 0 {
+			r.handler.HandleDelay(q.tag, Delay{Source: q.getSource(), Available: q.available, IsRemote: true})
+		}
 		return
 	}
 	if q.group.isObsolete {
@@ -286,13 +291,13 @@ func (r *Router[T]) hedgeBatches(h *host[T]) {
 		b.hedgedAtAge = age
 		for q := range b.listQueries {
 			if q.isLive() {
-				r.hedgeQuery(q)
+				r.hedgeQuery(q, age)
 			}
 		}
 	}
 }
 
-func (r *Router[T]) hedgeQuery(q *query[T]) {
+func (r *Router[T]) hedgeQuery(q *query[T], age time.Duration) {
 	available := q.available
 	if slices.ContainsFunc(q.pendingHosts, func(h *host[T]) bool { return !h.isStalled(r.checkedAt) }) {
 		// A host that is only slow may have a newer generation than those that have refused the query.
@@ -300,7 +305,7 @@ func (r *Router[T]) hedgeQuery(q *query[T]) {
 	}
 	// A host that has refused the query may have caught up since.
 	q.failedHosts = q.failedHosts[:0]
-	if r.assignQuery(q) {
+	if r.assignQuery(q, age) != nil {
 		r.Statistics.HedgeCounts[q.group.store-1]++
 	} else if q.group.isObsolete && q.group.isStalled(r.checkedAt) {
 		r.handler.HandleRouteChange(q.tag)

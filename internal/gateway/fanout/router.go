@@ -87,6 +87,8 @@ type Delay struct {
 	Available uint64
 	// IsStalled is set if no replica is working on anything, as opposed to being busy.
 	IsStalled bool
+	// IsRemote is set if the replicas at the gateway's site have refused the query, which now goes to another site.
+	IsRemote bool
 }
 
 // Statistics count until the caller resets them. Each array is indexed like cluster.StoreKinds.
@@ -112,8 +114,12 @@ type Router[T Tag] struct {
 	unsent      []*batch[T]
 	retries     []*query[T]
 	lastBatchID uint64
-	// probeTurn selects the replicas that the next CheckHosts probes.
-	probeTurn int
+	// probeTurn and suspectTurn are the indexes in hosts at which the next CheckHosts begins.
+	probeTurn   int
+	suspectTurn int
+	// site is the gateway's, or "". configuredSites has that of each host in the cluster file.
+	site            string
+	configuredSites map[string]string
 
 	freeQueries []*query[T]
 	freeBatches []*batch[T]
@@ -123,7 +129,7 @@ type Router[T Tag] struct {
 
 // NewRouter starts with the replicas of the cluster file, until ApplyRoutes lists others.
 func NewRouter[T Tag](config *cluster.Config, connect ConnectFunc, handler Handler[T]) *Router[T] {
-	r := &Router[T]{connect: connect, handler: handler}
+	r := &Router[T]{connect: connect, handler: handler, configuredSites: map[string]string{}}
 	for index, kind := range cluster.StoreKinds {
 		specification := config.GetStore(kind)
 		s := &r.stores[index]
@@ -131,8 +137,9 @@ func NewRouter[T Tag](config *cluster.Config, connect ConnectFunc, handler Handl
 		s.routes = make([][]route[T], specification.ShardCount)
 		s.canRunWalks = specification.Engine != cluster.EnginePostgres
 		for _, node := range specification.Replicas {
+			r.configuredSites[node.Name] = node.Site
 			for _, shard := range node.Shards {
-				s.routes[shard] = append(s.routes[shard], route[T]{host: r.findOrAddHost(s.id, node.Name, node.Address)})
+				s.routes[shard] = append(s.routes[shard], route[T]{host: r.findOrAddHost(s.id, node.Name, node.Address, node.Site)})
 			}
 		}
 		s.buildGroups()

@@ -106,7 +106,7 @@ func (r *Router[T]) ApplyRoutes(table *genpinv1.RouteTable) {
 func (r *Router[T]) mergeRoutes(previous []route[T], entries []*genpinv1.ReplicaRoute) []route[T] {
 	var routes []route[T]
 	for _, entry := range entries {
-		added := route[T]{host: r.findOrAddHost(entry.Store, entry.Node, entry.Address), listing: listed}
+		added := route[T]{host: r.findOrAddHost(entry.Store, entry.Node, entry.Address, entry.Site), listing: listed}
 		if entry.IsAwaited {
 			added.listing = awaited
 		}
@@ -212,44 +212,6 @@ func (h *host[T]) isStalled(now time.Duration) bool {
 	return h.failure != nil || h.getSilence(now) > h.latency.GetTimeout()+stalledAfter
 }
 
-// The ranks of replicas, from the most to the least preferred. Between them is the listing.
-const (
-	rankSilent = int(awaited) + 1 + iota
-	rankLagging
-	rankFailed
-)
-
-func (p *replica[T]) getRank(now time.Duration) int {
-	switch {
-	case p.host.failure != nil:
-		return rankFailed
-	case now < p.laggingUntil:
-		return rankLagging
-	case p.host.getSilence(now) > p.host.latency.GetTimeout():
-		return rankSilent
-	}
-	return int(awaited - p.listing)
-}
-
-// chooseHost returns the best host of q's group that neither has q nor has refused it, or nil.
-func (q *query[T]) chooseHost(now time.Duration) *host[T] {
-	var best *host[T]
-	var bestRank int
-	for i := range q.group.replicas {
-		candidate := &q.group.replicas[i]
-		h := candidate.host
-		if h.isExcluded || slices.Contains(q.pendingHosts, h) || slices.Contains(q.failedHosts, h) {
-			continue
-		}
-		rank := candidate.getRank(now)
-		if best == nil || rank < bestRank || rank == bestRank && h.getCost() < best.getCost() {
-			best = h
-			bestRank = rank
-		}
-	}
-	return best
-}
-
 // HasShardPassed implements selection.ShardProgressFunc. It does not count a host that has failed since.
 func (r *Router[T]) HasShardPassed(id genpinv1.Store, shard int, generation uint64) bool {
 	if id < 1 || id > StoreCount || shard >= len(r.getStore(id).routes) {
@@ -306,19 +268,4 @@ func (r *Router[T]) CountFewestHosts() int {
 		}
 	}
 	return slices.Min(counts[:])
-}
-
-// FindUnreachableShard returns a shard that the coordinator hears from, but whose hosts have all given this gateway no
-// answer after since. Other gateways may then serve it.
-func (r *Router[T]) FindUnreachableShard(since time.Duration) (source Source, exists bool) {
-	isListed := func(p replica[T]) bool { return p.listing != unlisted }
-	isReachable := func(p replica[T]) bool { return p.host.answeredAt > since }
-	for index := range r.stores {
-		for _, g := range r.stores[index].groups {
-			if slices.ContainsFunc(g.replicas, isListed) && !slices.ContainsFunc(g.replicas, isReachable) {
-				return Source{Store: g.store, Shard: int(g.shards[0])}, true
-			}
-		}
-	}
-	return Source{}, false
 }

@@ -276,7 +276,7 @@ func (h queryHandler) HandleDelay(tag queryTag, delay fanout.Delay) {
 	l := h.loop
 	t := tag.task
 	switch {
-	case delay.IsStalled && l.canFallBack(t, delay.Available):
+	case (delay.IsStalled || delay.IsRemote) && l.canFallBack(t, delay.Available):
 		l.restartRead(t)
 	case delay.IsStalled && !l.stallRead(t, tag.query):
 		err := apierror.New(apierror.StoreUnavailable, "no replica answers, and too many reads of this client are already waiting")

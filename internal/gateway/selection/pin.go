@@ -145,8 +145,12 @@ func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *a
 	if !pin.isConfirmed {
 		return AwaitConfirmation, 0, nil
 	}
-	pin.headDeadline = cmp.Or(pin.headDeadline, now+headWaitTimeout)
-	if t.filterBlocker(t.blocker, pin.ReadSet) != nil || now >= pin.headDeadline {
+	blocker := t.filterBlocker(t.blocker, pin.ReadSet)
+	isFailingOver := t.mayBeFailingOver(blocker, now)
+	if pin.headDeadline == 0 || isFailingOver {
+		pin.headDeadline = now + t.getHeadWaitTimeout()
+	}
+	if blocker != nil && !isFailingOver || now >= pin.headDeadline {
 		return Fail, 0, t.newStalenessError(pin, t.published, now)
 	}
 	// Nothing blocks publication, so the staleness may be only the age of the coordinator's last read of the head.
@@ -154,12 +158,18 @@ func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *a
 	return AwaitHead, 0, nil
 }
 
-// isWithinBound reports whether generation is fresh enough for the read, and was the newest recently enough to be retained
-// for the read's whole lease.
+// isWithinBound reports whether generation is fresh enough for the read, and can be leased. A site that is cut off
+// answers without a lease.
 func (t *Tracker) isWithinBound(pin *Pin, generation uint64, now time.Duration) bool {
 	freshAt := t.findFreshAt(pin.ReadSet, generation)
 	isFresh := freshAt > Never && now-freshAt <= pin.MaxStaleness
-	return isFresh && pin.ArrivedAt-t.findRecord(generation).newestAt <= t.grantWindow
+	isCutOff := t.siteTiming != nil && t.isUnconfirmed
+	return isFresh && (isCutOff || t.canGrantLease(pin, generation))
+}
+
+// canGrantLease reports whether generation was the newest recently enough to be retained for the read's whole lease.
+func (t *Tracker) canGrantLease(pin *Pin, generation uint64) bool {
+	return pin.ArrivedAt-t.findRecord(generation).newestAt <= t.grantWindow
 }
 
 // ExplainMissedBound returns the error of a read whose deadline passed after an AwaitHead, and nil for any other read.

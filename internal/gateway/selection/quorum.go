@@ -1,6 +1,7 @@
 package selection
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,7 +26,10 @@ type Confirmation struct {
 // not later than when it was sent, so no state is kept for a request.
 type Quorum struct {
 	// answers holds each member's answer to the latest request that it has answered.
-	answers     []*genpinv1.ConfirmResponse
+	answers []*genpinv1.ConfirmResponse
+	// arrivals has the value of answerCount for each of answers.
+	arrivals    []uint64
+	answerCount uint64
 	lastSentAt  time.Duration
 	confirmedAt time.Duration
 	leader      int
@@ -35,7 +39,7 @@ type Quorum struct {
 
 // NewQuorum returns the quorum of memberCount coordinators.
 func NewQuorum(memberCount int) *Quorum {
-	return &Quorum{answers: make([]*genpinv1.ConfirmResponse, memberCount), leader: -1}
+	return &Quorum{answers: make([]*genpinv1.ConfirmResponse, memberCount), arrivals: make([]uint64, memberCount), leader: -1}
 }
 
 // BeginRound returns the request id for a round that is sent at or after now, which must be positive and increasing.
@@ -72,7 +76,10 @@ func (q *Quorum) listConfirmingMembers(leader int) []int {
 	if len(q.members) < majority {
 		return nil
 	}
-	slices.SortStableFunc(q.members[1:], func(a, b int) int { return int(int64(q.answers[b].Id - q.answers[a].Id)) })
+	// Of two members that have answered the same round, the nearer one was first.
+	slices.SortFunc(q.members[1:], func(a, b int) int {
+		return cmp.Or(cmp.Compare(q.answers[b].Id, q.answers[a].Id), cmp.Compare(q.arrivals[a], q.arrivals[b]))
+	})
 	return q.members[:majority]
 }
 
@@ -82,6 +89,8 @@ func (q *Quorum) AddAnswer(member int, answer *genpinv1.ConfirmResponse) (confir
 		return Confirmation{}, false
 	}
 	q.answers[member] = answer
+	q.answerCount++
+	q.arrivals[member] = q.answerCount
 	for leader, leaderAnswer := range q.answers {
 		members := q.listConfirmingMembers(leader)
 		if members == nil {

@@ -7,7 +7,7 @@
 //   - A default read is answered at or above a generation that was confirmed by requests sent after it arrived.
 //   - The known published generation belongs to one history, and decreases only if a rollback has discarded it.
 //   - A read is answered only if its tokens and the stores' results belong to that history.
-//   - A read without a lease token is answered only at a generation that is retained for a whole lease from its arrival.
+//   - A read is granted a lease only at a generation that is retained for a whole lease from its arrival.
 //   - A read without max_staleness uses no data of a stream that lags at its generation (package sourcelag).
 //   - Staleness and leases are counted from when confirming requests were sent, so delays only make them more cautious.
 package selection
@@ -23,6 +23,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/sourcelag"
+	"github.com/bilmora/genpin/internal/timing"
 )
 
 // Never is a time before every other.
@@ -43,6 +44,8 @@ type record struct {
 type Tracker struct {
 	leaseTTL, grantWindow time.Duration
 	hasShardPassed        ShardProgressFunc
+	// siteTiming is nil in a cluster without sites.
+	siteTiming *timing.Profile
 
 	history *History
 	// historyError is permanent: the stores may now hold other data under the same generation numbers.
@@ -126,7 +129,9 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 // not hold for the generations that replace it. The caches stay valid.
 func (t *Tracker) forgetBranch() {
 	if t.historyError == nil {
+		siteTiming := t.siteTiming
 		*t = *NewTracker(t.history, t.leaseTTL, t.grantWindow, t.hasShardPassed)
+		t.siteTiming = siteTiming
 	}
 }
 
@@ -231,7 +236,7 @@ type Grant struct {
 	HistoryID        uint64
 	Staleness        time.Duration
 	IsStalenessKnown bool
-	// LeaseDuration is 0 for a read on a lease.
+	// LeaseDuration is 0 for a read on a lease, and if generation may not be retained for a whole one.
 	LeaseDuration time.Duration
 	Blocker       *genpinv1.PublicationBlocker
 	// LaggingSources goes into the lease and page tokens.
@@ -246,8 +251,12 @@ func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant
 	grant.LaggingSources = t.findLaggingSources(pin, generation, now)
 	grant.IsUnconfirmed = t.isUnconfirmed || pin.isLeaseTrusted
 	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(pin, generation, now)
-	if pin.Lease == 0 {
-		// A default read was confirmed after it arrived, and isWithinBound covers the others.
+	switch {
+	case pin.IsBounded && !t.canGrantLease(pin, generation):
+		// A source that has been declared since has no data in generation, which is older than the declaration.
+		grant.IsStalenessKnown = true
+	case pin.Lease == 0:
+		// A default read was confirmed after it arrived.
 		grant.LeaseDuration = t.leaseTTL
 	}
 	return grant

@@ -394,11 +394,16 @@ type ReplicationMessage struct {
 	// In a report: no recovery has been completed on the sender's disk.
 	Empty bool `protobuf:"varint,14,opt,name=empty,proto3" json:"empty,omitempty"`
 	// The sender's leadership.Links. Like impaired, they are set in every message.
-	CutLinks      uint64 `protobuf:"varint,15,opt,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
-	SlowLinks     uint64 `protobuf:"varint,16,opt,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
-	DelayedLinks  uint64 `protobuf:"varint,17,opt,name=delayed_links,json=delayedLinks,proto3" json:"delayed_links,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutLinks     uint64 `protobuf:"varint,15,opt,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
+	SlowLinks    uint64 `protobuf:"varint,16,opt,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
+	DelayedLinks uint64 `protobuf:"varint,17,opt,name=delayed_links,json=delayedLinks,proto3" json:"delayed_links,omitempty"`
+	// The sender's leadership.Reach, also set in every message.
+	SiteCount       uint32 `protobuf:"varint,30,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`
+	StableSiteCount uint32 `protobuf:"varint,31,opt,name=stable_site_count,json=stableSiteCount,proto3" json:"stable_site_count,omitempty"`
+	AtPreferredSite bool   `protobuf:"varint,32,opt,name=at_preferred_site,json=atPreferredSite,proto3" json:"at_preferred_site,omitempty"`
+	DistanceUs      uint64 `protobuf:"varint,33,opt,name=distance_us,json=distanceUs,proto3" json:"distance_us,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicationMessage) Reset() {
@@ -546,6 +551,34 @@ func (x *ReplicationMessage) GetSlowLinks() uint64 {
 func (x *ReplicationMessage) GetDelayedLinks() uint64 {
 	if x != nil {
 		return x.DelayedLinks
+	}
+	return 0
+}
+
+func (x *ReplicationMessage) GetSiteCount() uint32 {
+	if x != nil {
+		return x.SiteCount
+	}
+	return 0
+}
+
+func (x *ReplicationMessage) GetStableSiteCount() uint32 {
+	if x != nil {
+		return x.StableSiteCount
+	}
+	return 0
+}
+
+func (x *ReplicationMessage) GetAtPreferredSite() bool {
+	if x != nil {
+		return x.AtPreferredSite
+	}
+	return false
+}
+
+func (x *ReplicationMessage) GetDistanceUs() uint64 {
+	if x != nil {
+		return x.DistanceUs
 	}
 	return 0
 }
@@ -1058,7 +1091,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13ReplicationFragment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\xfa\x06\n" +
+	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\x92\b\n" +
 	"\x12ReplicationMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".genpin.v1.ReplicationMessage.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -1078,7 +1111,13 @@ const file_replication_proto_rawDesc = "" +
 	"\tcut_links\x18\x0f \x01(\x04R\bcutLinks\x12\x1d\n" +
 	"\n" +
 	"slow_links\x18\x10 \x01(\x04R\tslowLinks\x12#\n" +
-	"\rdelayed_links\x18\x11 \x01(\x04R\fdelayedLinks\"\xf9\x01\n" +
+	"\rdelayed_links\x18\x11 \x01(\x04R\fdelayedLinks\x12\x1d\n" +
+	"\n" +
+	"site_count\x18\x1e \x01(\rR\tsiteCount\x12*\n" +
+	"\x11stable_site_count\x18\x1f \x01(\rR\x0fstableSiteCount\x12*\n" +
+	"\x11at_preferred_site\x18  \x01(\bR\x0fatPreferredSite\x12\x1f\n" +
+	"\vdistance_us\x18! \x01(\x04R\n" +
+	"distanceUs\"\xf9\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x19\n" +

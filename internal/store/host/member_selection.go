@@ -1,8 +1,11 @@
 package host
 
 import (
+	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +23,24 @@ const (
 	minProbeRatio = 4
 )
 
+// distanceResolution is the difference below which sites count as equally near.
+const distanceResolution = 5 * time.Millisecond
+
+// listMembers returns the members in the order of preference: those at the host's site, so that one copy of the log
+// enters it, and then the others by distance.
+func (s *subscriber) listMembers() []membership.Member {
+	n := s.host.node
+	getDistance := func(member membership.Member) time.Duration {
+		if member.Site == n.Spec.Site {
+			return -1
+		}
+		return cmp.Or(n.Sites.GetRoundTrip(member.Site), math.MaxInt64) / distanceResolution
+	}
+	return slices.SortedStableFunc(slices.Values(s.members), func(a, b membership.Member) int {
+		return cmp.Compare(getDistance(a), getDistance(b))
+	})
+}
+
 // memberChangeError ends a call in favor of the member at index.
 type memberChangeError struct{ index int }
 
@@ -29,7 +50,7 @@ func (memberChangeError) Error() string { return "the subscription moves to a be
 // otherwise a rolling restart leaves all subscriptions of a set on one or two nodes. See journal/scaling.md.
 func (s *subscriber) selectMember(ctx context.Context, current membership.Member, cancel context.CancelCauseFunc) {
 	for wait.Sleep(ctx, minSelectionInterval+rand.N(minSelectionInterval)) == nil {
-		for index, member := range s.members {
+		for index, member := range s.listMembers() {
 			if member == current {
 				continue
 			}

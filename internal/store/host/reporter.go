@@ -53,6 +53,7 @@ type progressCall struct {
 func newReporter(h *Host) *reporter {
 	return &reporter{host: h, identity: &genpinv1.ReplicaIdentity{
 		Node: h.node.Name, Address: h.node.Spec.Address, Store: h.store, Incarnation: rand.Uint64(),
+		Site: h.node.Spec.Site,
 	}}
 }
 
@@ -145,7 +146,8 @@ func (p *reporter) runCall(ctx context.Context, member membership.Member) (hasDi
 	p.configuredShards = p.host.readConfiguredShards()
 	ctx, cancel := context.WithCancelCause(ctx)
 	call := &progressCall{ctx: ctx, cancel: cancel, member: member}
-	call.timeoutTicks.Store(firstDirectiveTimeoutTicks)
+	// The call needs a connection, with its handshake.
+	call.timeoutTicks.Store(firstDirectiveTimeoutTicks + int32(p.host.node.Timing.Extend(0, 4)/tickInterval))
 	p.call.Store(call)
 	defer func() {
 		cancel(nil)

@@ -34,7 +34,7 @@ type subscriber struct {
 	// shards are ascending.
 	shards []uint32
 	set    int
-	// members are in the order of preference.
+	// members are in the order of preference among those at one distance.
 	members []membership.Member
 	inbox   *inbox
 	// wakeApplier and drained have capacity 1.
@@ -85,7 +85,8 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 	failureCount, isTrimmed := 0, false
 	var discarded error
 	for index := 0; ; index = (index + 1) % len(s.members) {
-		hasAdvanced, err := s.runCall(ctx, s.members[index])
+		member := s.listMembers()[index]
+		hasAdvanced, err := s.runCall(ctx, member)
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
@@ -99,10 +100,10 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 			s.host.metrics.protocolErrors.Inc()
 			if time.Since(loggedAt) > subscriptionLogInterval || hasAdvanced {
 				loggedAt = time.Now()
-				s.host.node.Logger.Error("the outbox contradicts this replica's history", "outbox", s.members[index].Name, "error", err)
+				s.host.node.Logger.Error("the outbox contradicts this replica's history", "outbox", member.Name, "error", err)
 			}
 		} else if hasAdvanced {
-			s.host.node.Logger.Info("subscription ended", "outbox", s.members[index].Name, "error", err)
+			s.host.node.Logger.Info("subscription ended", "outbox", member.Name, "error", err)
 		}
 		if hasAdvanced {
 			failureCount, isTrimmed, discarded = 0, false, nil

@@ -36,11 +36,12 @@ const (
 // Network connects machines. All methods of the package are safe for concurrent use.
 type Network struct {
 	// mutex guards everything in the network.
-	mutex    sync.Mutex
-	random   *rand.Rand
-	machines map[netip.Addr]*Machine
-	cuts     map[route]bool
-	delays   map[route]time.Duration
+	mutex     sync.Mutex
+	random    *rand.Rand
+	machines  map[netip.Addr]*Machine
+	cuts      map[route]bool
+	delays    map[route]time.Duration
+	sentBytes map[route]int
 	// conns has the sockets that are open, in the order of their creation.
 	conns []*conn
 	// changed is notified when a route, a machine or a stack changes.
@@ -62,11 +63,12 @@ type Machine struct {
 // New returns a network without machines, whose latencies are drawn from seed.
 func New(seed uint64) *Network {
 	return &Network{
-		random:   rand.New(rand.NewPCG(seed, 0)),
-		machines: map[netip.Addr]*Machine{},
-		cuts:     map[route]bool{},
-		delays:   map[route]time.Duration{},
-		trace:    fnv.New64a(),
+		random:    rand.New(rand.NewPCG(seed, 0)),
+		machines:  map[netip.Addr]*Machine{},
+		cuts:      map[route]bool{},
+		delays:    map[route]time.Duration{},
+		sentBytes: map[route]int{},
+		trace:     fnv.New64a(),
 	}
 }
 
@@ -79,10 +81,18 @@ func (n *Network) GetTraceHash() uint64 {
 }
 
 func (n *Network) traceWrite(from *conn, byteCount int) {
+	n.sentBytes[route{from.stack.machine, from.peer.stack.machine}] += byteCount
 	record := binary.AppendVarint(make([]byte, 0, 64), time.Now().UnixNano())
 	record, _ = from.local.AppendBinary(record)      // It never fails.
 	record, _ = from.peer.local.AppendBinary(record) // It never fails.
 	n.trace.Write(binary.AppendVarint(record, int64(byteCount)))
+}
+
+// CountBytes returns how many bytes one machine has written to its connections with another.
+func (n *Network) CountBytes(from, to *Machine) int {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.sentBytes[route{from, to}]
 }
 
 // AddMachine returns a running machine with the next address. Addresses are on loopback, so nodes need no TLS.

@@ -1,0 +1,189 @@
+package node
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/timing"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// A member of a Raft group must notice a cut link at once. Other nodes need only the distances.
+	memberProbeInterval = 100 * time.Millisecond
+	otherProbeInterval  = 10 * time.Second
+	// The first initialProbeCount probes are memberProbeInterval apart on every node, because a connection's first one
+	// includes its setup.
+	initialProbeCount = 3
+	// A member probes memberTargetCount nodes of each site, so that the failure of one does not look like a cut link.
+	memberTargetCount = 2
+	siteProbeTimeout  = time.Second
+	// siteDiscoveryInterval separates the searches for sites that a new member has added.
+	siteDiscoveryInterval = time.Second
+)
+
+// SiteMonitor measures the round trips from a node to the other sites, and keeps Node.Timing in step with them. It does
+// nothing in a cluster without sites. It is safe for concurrent use.
+type SiteMonitor struct {
+	node    *Node
+	getTime func() time.Duration
+
+	mutex      sync.Mutex
+	linkBySite map[string]*timing.SiteLink
+}
+
+func newSiteMonitor(n *Node) *SiteMonitor {
+	return &SiteMonitor{node: n, getTime: wait.StartClock(), linkBySite: map[string]*timing.SiteLink{}}
+}
+
+// GetRoundTrip returns the round trip to site without load. It is 0 for the node's own site, and until site has answered.
+func (m *SiteMonitor) GetRoundTrip(site string) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if link := m.linkBySite[site]; link != nil {
+		return link.GetRoundTrip()
+	}
+	return 0
+}
+
+// GetReach returns the position of this node as a member of view.
+func (m *SiteMonitor) GetReach(view membership.View) leadership.Reach {
+	ownSite := m.node.Spec.Site
+	if ownSite == "" {
+		return leadership.Reach{}
+	}
+	reach := leadership.Reach{StableSiteCount: 1, IsPreferred: ownSite == m.node.Config.PreferredSite}
+	roundTripBySite := map[string]time.Duration{ownSite: 0}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.getTime()
+	for site, link := range m.linkBySite {
+		if link.IsReachable(now) {
+			roundTripBySite[site] = link.GetRoundTrip()
+		}
+		if link.IsStable(now) {
+			reach.StableSiteCount++
+		}
+	}
+	reach.SiteCount = len(roundTripBySite)
+	reach.Distance = leadership.ComputeDistance(view, roundTripBySite)
+	return reach
+}
+
+func (m *SiteMonitor) isMember() bool {
+	return m.node.Spec.Role == cluster.RoleOutbox || m.node.Spec.Role == cluster.RoleCoordinator
+}
+
+// listMembers returns the members of all Raft groups.
+func (m *SiteMonitor) listMembers() []membership.Member {
+	return append(m.node.Members.ListOutboxMembers(), m.node.Members.Coordinators.ListMembers()...)
+}
+
+// listTargets returns the nodes that this one may probe. Only members probe the sites that have no member.
+func (m *SiteMonitor) listTargets() []membership.Member {
+	targets := m.listMembers()
+	if m.isMember() {
+		for _, spec := range m.node.Config.ListNodes() {
+			if spec.Role == cluster.RoleGateway || spec.Role == cluster.RoleStore {
+				targets = append(targets, membership.Member{Name: spec.Name, Address: spec.Address, Site: spec.Site})
+			}
+		}
+	}
+	return slices.DeleteFunc(targets, func(target membership.Member) bool {
+		return target.Site == m.node.Spec.Site || target.Site == ""
+	})
+}
+
+// run probes every other site until ctx ends.
+func (m *SiteMonitor) run(ctx context.Context) {
+	if m.node.Spec.Site == "" {
+		return
+	}
+	targetCount := 1
+	interval := otherProbeInterval
+	if m.isMember() {
+		targetCount = memberTargetCount
+		interval = memberProbeInterval
+	}
+	var probers sync.WaitGroup
+	defer probers.Wait()
+	for ctx.Err() == nil {
+		for _, target := range m.listTargets() {
+			if !m.addSite(target.Site, interval) {
+				continue
+			}
+			for index := range targetCount {
+				probers.Go(func() { m.probeSite(ctx, target.Site, index, interval) })
+			}
+		}
+		_ = wait.SleepAligned(ctx, max(siteDiscoveryInterval, interval))
+	}
+}
+
+// addSite reports whether site is new.
+func (m *SiteMonitor) addSite(site string, interval time.Duration) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.linkBySite[site] != nil {
+		return false
+	}
+	m.linkBySite[site] = &timing.SiteLink{ProbeInterval: interval}
+	return true
+}
+
+// probeSite probes the node of site with targetIndex for as long as that answers, and then another.
+func (m *SiteMonitor) probeSite(ctx context.Context, site string, targetIndex int, interval time.Duration) {
+	for answerCount := 0; ctx.Err() == nil; {
+		delay := interval
+		if answerCount < initialProbeCount {
+			delay = memberProbeInterval
+		}
+		due := wait.AfterAligned(delay)
+		targets := slices.DeleteFunc(m.listTargets(), func(target membership.Member) bool { return target.Site != site })
+		sendTime := m.getTime()
+		if len(targets) > 0 && m.probeNode(ctx, targets[targetIndex%len(targets)]) == nil {
+			m.recordAnswer(site, sendTime)
+			answerCount++
+		} else {
+			targetIndex = rand.IntN(max(len(targets), 1))
+			due = wait.AfterAligned(min(interval, siteProbeTimeout))
+		}
+		_ = wait.Receive(ctx, due)
+	}
+}
+
+// probeNode returns nil if target answers a health check, whether it serves or not.
+func (m *SiteMonitor) probeNode(ctx context.Context, target membership.Member) error {
+	connection, err := m.node.DialNode(target.Name, target.Address)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, m.node.Timing.Extend(siteProbeTimeout, 1))
+	defer cancel()
+	_, err = grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return err
+}
+
+// recordAnswer also sets the node's timeouts by the farthest site with a member. A group needs that one as soon as a
+// nearer member fails.
+func (m *SiteMonitor) recordAnswer(site string, sendTime time.Duration) {
+	members := m.listMembers()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.linkBySite[site].RecordAnswer(sendTime, m.getTime())
+	var farthest time.Duration
+	for _, member := range members {
+		if link := m.linkBySite[member.Site]; link != nil {
+			farthest = max(farthest, link.GetRoundTrip())
+		}
+	}
+	m.node.Timing.SetRoundTrip(farthest)
+}
