@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -25,6 +26,13 @@ const (
 	socketBufferBytes      = 256 << 10
 )
 
+// directMethods include GetEndpoints, so that a client that only reads opens no HTTP/2 connection.
+var directMethods = []string{
+	genpinv1.ReadService_StreamContexts_FullMethodName,
+	genpinv1.ReadService_GetEndpoints_FullMethodName,
+	genpinv1.AppendService_StreamAppends_FullMethodName,
+}
+
 // dialAddress returns a connection that passes each of its HTTP/2 sockets to onSocket.
 func dialAddress(address string, options Options, identity *clusterIdentity, onSocket func(net.Conn)) (*grpc.ClientConn, error) {
 	messageCodec := codec{encoding.GetCodecV2(protocodec.Name)}
@@ -32,7 +40,7 @@ func dialAddress(address string, options Options, identity *clusterIdentity, onS
 		Encoding: direct.Encoding{Codec: messageCodec, MaxMessageBytes: math.MaxInt32},
 		Dial:     func(ctx context.Context) (net.Conn, error) { return dialDirectSocket(ctx, address, options) },
 		IsDirect: func(method string) bool {
-			return method == genpinv1.ReadService_StreamContexts_FullMethodName || method == genpinv1.AppendService_StreamAppends_FullMethodName
+			return slices.Contains(directMethods, method)
 		},
 	}
 	transport := insecure.NewCredentials()
@@ -43,7 +51,7 @@ func dialAddress(address string, options Options, identity *clusterIdentity, onS
 	}
 	dialOptions := []grpc.DialOption{
 		grpc.WithTransportCredentials(observedCredentials{transport, onSocket}),
-		grpc.WithUnaryInterceptor(identity.interceptCall),
+		grpc.WithChainUnaryInterceptor(identity.interceptCall, directClient.InterceptCall),
 		grpc.WithChainStreamInterceptor(identity.interceptStream, directClient.InterceptStream),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
 		grpc.WithStaticConnWindowSize(flowControlWindowBytes),

@@ -92,10 +92,12 @@ func (q *requestQueue) getOpenMessage(addedBytes int) *queuedMessage {
 	return &q.messages[len(q.messages)-1]
 }
 
-func (q *requestQueue) addRead(read *pendingRead, remaining time.Duration) {
+func (q *requestQueue) addRead(read *pendingRead, now time.Duration) {
+	remaining := read.getDeadline() - now
 	margin := min(remaining/10, maxResponseMargin)
 	timeout := max(remaining-margin, time.Millisecond)
 	header := genpinv1.ContextRequest{Id: read.id, TimeoutMs: uint32(timeout.Milliseconds()), Traceparent: read.traceparent}
+	header.SendTimeUs = uint64(now.Microseconds()) + 1 // 0 means none
 	headerSize := header.SizeVT()
 	size := headerSize + protowire.SizeTag(fieldnumber.ContextRequestRequest) + protowire.SizeBytes(len(read.encodedRequest))
 	messageCount := len(q.messages)
@@ -106,7 +108,7 @@ func (q *requestQueue) addRead(read *pendingRead, remaining time.Duration) {
 	message.encoded = wire.AppendBytes(message.encoded, fieldnumber.ContextRequestRequest, read.encodedRequest)
 	message.recordRequest(read.getDeadline())
 	if messageCount > 0 && len(q.messages) > messageCount {
-		q.dropExpired(read.getDeadline() - remaining)
+		q.dropExpired(now)
 	}
 }
 
@@ -117,20 +119,23 @@ func (q *requestQueue) addPing() {
 	message.recordRequest(never)
 }
 
-// appendResults decodes a ContextResultBatch. The responses stay encoded, and point into message.
-func appendResults(results []readResult, message []byte) ([]readResult, error) {
-	elements := wire.Reader{Rest: message}
-	for elements.Next() {
-		if elements.Number != fieldnumber.ContextResultBatchResults {
-			continue
+// decode replaces b with a ContextResultBatch. The responses stay encoded, and point into message.
+func (b *resultBatch) decode(message []byte) error {
+	*b = resultBatch{results: b.results[:0]}
+	fields := wire.Reader{Rest: message}
+	for fields.Next() {
+		switch fields.Number {
+		case fieldnumber.ContextResultBatchIsOverloaded:
+			b.isOverloaded = fields.Integer != 0
+		case fieldnumber.ContextResultBatchResults:
+			result, err := decodeResult(fields.Bytes)
+			if err != nil {
+				return err
+			}
+			b.results = append(b.results, result)
 		}
-		result, err := decodeResult(elements.Bytes)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, result)
 	}
-	return results, elements.GetError()
+	return fields.GetError()
 }
 
 func decodeResult(encoded []byte) (result readResult, err error) {

@@ -22,7 +22,7 @@ func TestExpiredReadsLeaveTheQueueOfABlockedStream(t *testing.T) {
 			read.timeout = time.Hour
 			expectedIDs = append(expectedIDs, id)
 		}
-		queue.addRead(read, read.timeout)
+		queue.addRead(read, read.startTime)
 		require.Less(t, len(queue.messages), 20)
 	}
 	queue.dropExpired(time.Minute)

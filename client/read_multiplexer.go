@@ -32,6 +32,8 @@ type readStream struct {
 	meter  transferMeter
 	// isSending is set while one goroutine opens the stream or sends on it. Requests that arrive meanwhile share a message.
 	isSending bool
+	// cancelCheck is nil unless the stream is being checked.
+	cancelCheck context.CancelFunc
 }
 
 // readMultiplexer runs a readRouter on one stream for each gateway. Nothing is handed between goroutines: the caller
@@ -129,13 +131,13 @@ func (m *readMultiplexer) close() {
 	})
 }
 
-func (m *readMultiplexer) sendRead(gateway int, read *pendingRead, remaining time.Duration) {
+func (m *readMultiplexer) sendRead(gateway int, read *pendingRead, now time.Duration) {
 	if m.streams[gateway] == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		m.streams[gateway] = &readStream{cancel: cancel, isSending: true, meter: transferMeter{endpoint: m.gateways[gateway]}}
 		go m.runStream(m.streams[gateway].meter.bindContext(ctx), gateway, m.streams[gateway])
 	}
-	m.streams[gateway].unsent.addRead(read, remaining)
+	m.streams[gateway].unsent.addRead(read, now)
 }
 
 func (m *readMultiplexer) sendPing(gateway int) {
@@ -156,6 +158,7 @@ func (m *readMultiplexer) closeStream(gateway int) {
 		m.gateways[gateway].avoid() // its gRPC connection is probably affected too
 	}
 	stream.cancel()
+	stream.endCheck()
 	m.streams[gateway] = nil
 }
 
@@ -198,10 +201,14 @@ func (m *readMultiplexer) takeNextMessage(stream *readStream, spare []byte) []by
 	return stream.unsent.takeMessage()
 }
 
+func (m *readMultiplexer) openCall(ctx context.Context, gateway int) (grpc.ClientStream, error) {
+	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
+	return m.gateways[gateway].connection.NewStream(ctx, description, genpinv1.ReadService_StreamContexts_FullMethodName)
+}
+
 // runStream opens a stream, and receives its results until it fails.
 func (m *readMultiplexer) runStream(ctx context.Context, gateway int, stream *readStream) {
-	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	call, err := m.gateways[gateway].connection.NewStream(ctx, description, genpinv1.ReadService_StreamContexts_FullMethodName)
+	call, err := m.openCall(ctx, gateway)
 	if err == nil {
 		m.mutex.Lock()
 		stream.call = call
@@ -220,18 +227,18 @@ func (m *readMultiplexer) runStream(ctx context.Context, gateway int, stream *re
 }
 
 func (m *readMultiplexer) receiveResults(gateway int, stream *readStream) error {
-	var results []readResult
-	consume := messageConsumer(func(message []byte) (err error) {
-		results, err = appendResults(results[:0], message)
-		if err != nil {
+	var batch resultBatch
+	consume := messageConsumer(func(message []byte) error {
+		if err := batch.decode(message); err != nil {
 			return err
 		}
 		m.update(func(now time.Duration) {
 			if m.streams[gateway] == stream {
-				m.router.handleMessage(gateway, results, now)
+				stream.endCheck()
+				m.router.handleMessage(gateway, batch, now)
 			}
 		})
-		clear(results)
+		clear(batch.results)
 		return nil
 	})
 	for {

@@ -19,8 +19,6 @@ const (
 	tokensPerAnswer = 0.05
 	initialTokens   = 10
 	maxTokens       = 1000
-	// maxRefusalTokens is 5% of 1,000 answers. It bounds the refusals by which a sudden overload delays the throttle.
-	maxRefusalTokens = 50
 	// A read is urgent once it has used 1/urgentTimeoutDivisor of its timeout. Its hedge has a budget of its own, because
 	// the hedges that save milliseconds would leave no token for one that prevents a failure.
 	urgentTimeoutDivisor = 4
@@ -34,10 +32,13 @@ const (
 // readTransport performs the actions of a readRouter. Its methods must not call the router.
 type readTransport interface {
 	// sendRead opens a stream to the gateway if there is none.
-	sendRead(gateway int, read *pendingRead, remaining time.Duration)
+	sendRead(gateway int, read *pendingRead, now time.Duration)
 	sendPing(gateway int)
 	// hasMovedBytes reports whether the stream has transferred part of a message since the ping, or since the previous call.
 	hasMovedBytes(gateway int) bool
+	// checkStream finds out whether the connection of a silent stream is lost, and then ends the stream. A message on the
+	// stream, or the next call, ends the check.
+	checkStream(gateway int)
 	// closeStream closes the gateway's stream, of which the router must then hear nothing more.
 	closeStream(gateway int)
 	// completeRead is called once for each read that was not abandoned.
@@ -56,15 +57,13 @@ type readRouter struct {
 	tokens    float64
 	// urgentTokens are earned as tokens are, and spent only on the hedges of urgent reads.
 	urgentTokens float64
-	// refusalTokens are earned as tokens are, and spent only on refusals, so they run out only if over 5% of the reads are refused.
-	refusalTokens float64
 
 	readCountSinceProbe int
 	nextProbeTime       time.Duration
 }
 
 func newReadRouter(addresses []string, transport readTransport, random *rand.Rand) *readRouter {
-	r := &readRouter{transport: transport, reads: map[uint64]*pendingRead{}, tokens: initialTokens, urgentTokens: initialTokens, refusalTokens: initialTokens}
+	r := &readRouter{transport: transport, reads: map[uint64]*pendingRead{}, tokens: initialTokens, urgentTokens: initialTokens}
 	r.random = random
 	r.lastIndex = random.IntN(len(addresses))
 	for _, address := range addresses {
@@ -75,27 +74,39 @@ func newReadRouter(addresses []string, transport readTransport, random *rand.Ran
 
 // startReads sends reads to one gateway.
 func (r *readRouter) startReads(reads []*pendingRead, now time.Duration) {
-	gateway := r.pickForNewReads()
-	hedgeTime := r.getHedgeTime(gateway, now)
+	preferred := r.pickForNewReads()
 	for _, read := range reads {
+		read.startTime = now
 		if len(r.reads) >= maxPendingReadsPerGateway*len(r.gateways) {
 			r.finishRead(read, nil, apierror.New(apierror.Overloaded, "%d reads of this client are already waiting", len(r.reads)))
 			continue
 		}
-		if r.gateways[gateway].throttle.shouldRefuse(now) {
+		gateway := r.applyThrottles(preferred, now)
+		if gateway == noGateway {
 			r.finishRead(read, nil, errThrottled)
 			continue
 		}
 		r.lastID++
 		read.id = r.lastID
-		read.startTime = now
 		read.attempts = read.firstAttempt[:0]
-		read.wakeTime = min(hedgeTime, read.getDeadline())
+		read.wakeTime = min(r.getHedgeTime(gateway, now), read.getDeadline())
 		r.reads[read.id] = read
 		heap.Push(&r.wakeQueue, read)
 		r.sendAttempt(read, attempt{gateway: gateway, sendTime: now})
 		r.maybeSendProbe(read, gateway, now)
 	}
+}
+
+// applyThrottles returns preferred, or another gateway if that throttles this client, or noGateway if all that work do.
+func (r *readRouter) applyThrottles(preferred int, now time.Duration) int {
+	for offset := range r.gateways {
+		index := (preferred + offset) % len(r.gateways)
+		isUsable := offset == 0 || r.gateways[index].getRank() <= rankSuspect
+		if isUsable && !r.gateways[index].throttle.shouldWithhold(now) {
+			return index
+		}
+	}
+	return noGateway
 }
 
 func (r *readRouter) getHedgeTime(gateway int, now time.Duration) time.Duration {
@@ -112,7 +123,7 @@ func (r *readRouter) maybeSendProbe(read *pendingRead, excluded int, now time.Du
 	}
 	r.readCountSinceProbe = 0
 	gateway := r.pickAvoided(excluded)
-	if gateway != noGateway {
+	if gateway != noGateway && !r.gateways[gateway].throttle.isOverloaded(now) {
 		r.nextProbeTime = now + probeInterval
 		r.sendAttempt(read, attempt{gateway: gateway, sendTime: now, isProbe: true})
 	}
@@ -129,7 +140,7 @@ func (r *readRouter) sendAttempt(read *pendingRead, added attempt) {
 	gateway := &r.gateways[added.gateway]
 	gateway.attemptCount++
 	gateway.silence.recordRequest(added.sendTime)
-	r.transport.sendRead(added.gateway, read, read.getDeadline()-added.sendTime)
+	r.transport.sendRead(added.gateway, read, added.sendTime)
 }
 
 func (r *readRouter) removeAttempt(read *pendingRead, index int) attempt {
@@ -150,11 +161,20 @@ type readResult struct {
 	err             *Error
 }
 
+// resultBatch is a decoded ContextResultBatch.
+type resultBatch struct {
+	results      []readResult
+	isOverloaded bool
+}
+
 // handleMessage takes the results of one message from a gateway.
-func (r *readRouter) handleMessage(gateway int, results []readResult, now time.Duration) {
+func (r *readRouter) handleMessage(gateway int, batch resultBatch, now time.Duration) {
 	state := &r.gateways[gateway]
 	state.isDisconnected = false
-	for _, result := range results {
+	if batch.isOverloaded {
+		state.throttle.recordOverload(now)
+	}
+	for _, result := range batch.results {
 		// There is no read for a ping, or after the deadline.
 		if read := r.reads[result.id]; read != nil {
 			r.handleResult(read, gateway, result, now)
@@ -201,7 +221,6 @@ func (r *readRouter) handleAnswer(read *pendingRead, ended attempt, encodedRespo
 	}
 	r.tokens = min(r.tokens+tokensPerAnswer, maxTokens)
 	r.urgentTokens = min(r.urgentTokens+tokensPerAnswer, maxTokens)
-	r.refusalTokens = min(r.refusalTokens+tokensPerAnswer, maxRefusalTokens)
 	for i := range read.attempts {
 		other := &read.attempts[i]
 		if other.sendTime <= ended.sendTime {
@@ -239,9 +258,6 @@ func getRetryPolicy(err *Error) retryPolicy {
 func (r *readRouter) handleError(read *pendingRead, ended attempt, err *Error, now time.Duration) {
 	policy := getRetryPolicy(err)
 	hasToken := policy == retryWithinBudget && takeToken(&r.tokens)
-	if policy == retryWithinBudget && !takeToken(&r.refusalTokens) && !hasToken {
-		r.gateways[ended.gateway].throttle.recordRefusal(now)
-	}
 	if policy == retryUntilDeadline || policy == retryOnFewGateways {
 		r.gateways[ended.gateway].isSuspect = true
 	}
@@ -278,9 +294,13 @@ func takeToken(tokens *float64) bool {
 	return hasToken
 }
 
-// retryRead sends read to a gateway that has not failed it, and reports whether there is one up to worstRank.
+// retryRead sends read to a gateway that has not failed it, and reports whether there is one up to worstRank. A refused
+// read does not go to another overloaded gateway.
 func (r *readRouter) retryRead(read *pendingRead, worstRank gatewayRank, now time.Duration) bool {
-	gateway := r.pickNext(worstRank, func(index int) bool { return !slices.Contains(read.failedGateways, index) })
+	gateway := r.pickNext(worstRank, func(index int) bool {
+		wouldRefuse := worstRank == rankSuspect && r.gateways[index].throttle.isOverloaded(now)
+		return !wouldRefuse && !slices.Contains(read.failedGateways, index)
+	})
 	if gateway == noGateway {
 		return false
 	}
@@ -298,14 +318,17 @@ func (r *readRouter) hedgeRead(read *pendingRead, now time.Duration) {
 	r.setWakeTime(read, now+age)
 	tokens := &r.tokens
 	worstRank := rankSuspect
-	if age >= read.timeout/urgentTimeoutDivisor {
+	isUrgent := age >= read.timeout/urgentTimeoutDivisor
+	if isUrgent {
 		tokens = &r.urgentTokens
 		worstRank = rankDisconnected
 	}
 	if *tokens < 1 {
 		return
 	}
-	gateway := r.pickNext(worstRank, func(index int) bool { return read.findAttempt(index) < 0 })
+	gateway := r.pickNext(worstRank, func(index int) bool {
+		return read.findAttempt(index) < 0 && (isUrgent || !r.gateways[index].throttle.isOverloaded(now))
+	})
 	if gateway != noGateway {
 		*tokens--
 		r.sendAttempt(read, attempt{gateway: gateway, sendTime: now})
@@ -407,11 +430,33 @@ func (r *readRouter) handleTime(now time.Duration) {
 		case state.silence.isPinged && r.transport.hasMovedBytes(gateway):
 			state.silence.recordPing(now)
 		case state.silence.isPinged:
-			message := fmt.Sprintf("gateway %s did not answer a ping within %v", state.address, state.silence.getPingTimeout())
-			r.handleStreamEnd(gateway, &Error{Code: codes.Unavailable, Message: message}, now)
+			r.handleSilence(gateway, now)
 		default:
 			state.silence.recordPing(now)
 			r.transport.sendPing(gateway)
+		}
+	}
+}
+
+// handleSilence follows a ping without an answer. The gateway may be dead or only busy, so its stream stays open with all its
+// attempts. Their reads also go to a gateway that is not silent, at no cost in tokens.
+func (r *readRouter) handleSilence(gateway int, now time.Duration) {
+	state := &r.gateways[gateway]
+	message := fmt.Sprintf("gateway %s did not answer a ping within %v", state.address, state.silence.getPingTimeout())
+	err := &Error{Code: codes.Unavailable, Message: message}
+	state.isDisconnected = true
+	state.isSuspect = true
+	state.silence.recordTimeout(now)
+	r.transport.checkStream(gateway)
+	isAwaitedElsewhere := func(a attempt) bool { return !a.isProbe && !r.gateways[a.gateway].silence.hasTimedOut() }
+	for _, read := range r.wakeQueue {
+		if read.isDone || read.findAttempt(gateway) < 0 || slices.ContainsFunc(read.attempts, isAwaitedElsewhere) {
+			continue
+		}
+		read.recordError(err)
+		other := r.pickNext(rankDisconnected, func(index int) bool { return !r.gateways[index].silence.hasTimedOut() })
+		if other != noGateway {
+			r.sendAttempt(read, attempt{gateway: other, sendTime: now})
 		}
 	}
 }

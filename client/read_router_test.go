@@ -35,6 +35,7 @@ func failWith(err *Error) gatewayBehavior {
 type simulatedResult struct {
 	readResult
 	gateway, streamNumber int
+	isOverloaded          bool
 }
 
 // simulation is the transport of a router, on a simulated clock.
@@ -44,6 +45,10 @@ type simulation struct {
 	behaviors     []gatewayBehavior
 	streamNumbers []int
 	resultsByTime map[time.Duration][]simulatedResult
+	// isThrottling, if set, decides on is_overloaded for the next result of a gateway.
+	isThrottling func(gateway int) bool
+	// isConnectionLost makes the check of a stream end it.
+	isConnectionLost bool
 
 	startedCount int
 	sentCounts   []int
@@ -66,7 +71,8 @@ func newSimulation(gatewayCount int) *simulation {
 func (s *simulation) send(gateway int, id uint64) {
 	latency, err := s.behaviors[gateway](id)
 	if latency != never {
-		result := simulatedResult{readResult{id, []byte{1}, err}, gateway, s.streamNumbers[gateway]}
+		result := simulatedResult{readResult{id, []byte{1}, err}, gateway, s.streamNumbers[gateway], false}
+		result.isOverloaded = s.isThrottling != nil && s.isThrottling(gateway)
 		s.resultsByTime[s.now+latency] = append(s.resultsByTime[s.now+latency], result)
 	}
 }
@@ -79,6 +85,13 @@ func (s *simulation) sendRead(gateway int, read *pendingRead, _ time.Duration) {
 func (s *simulation) sendPing(gateway int) { s.send(gateway, 0) }
 
 func (*simulation) hasMovedBytes(int) bool { return false }
+
+func (s *simulation) checkStream(gateway int) {
+	if s.isConnectionLost {
+		ended := simulatedResult{readResult: readResult{err: errRefused}, gateway: gateway, streamNumber: s.streamNumbers[gateway]}
+		s.resultsByTime[s.now+normalLatency] = append(s.resultsByTime[s.now+normalLatency], ended)
+	}
+}
 
 func (s *simulation) closeStream(gateway int) { s.streamNumbers[gateway]++ }
 
@@ -97,7 +110,7 @@ func (s *simulation) advance() {
 		case result.err == errRefused:
 			s.router.handleStreamEnd(result.gateway, result.err, s.now)
 		default:
-			s.router.handleMessage(result.gateway, []readResult{result.readResult}, s.now)
+			s.router.handleMessage(result.gateway, resultBatch{[]readResult{result.readResult}, result.isOverloaded}, s.now)
 		}
 	}
 	delete(s.resultsByTime, s.now)
@@ -228,7 +241,7 @@ func (s *simulation) countThrottledReads() (count int) {
 	return count
 }
 
-func TestClientRefusesMostExcessReadsOfAnOverloadedGatewayItself(t *testing.T) {
+func TestClientWithholdsTheExcessReadsOfAnOverloadedGateway(t *testing.T) {
 	// The first gateway gets 5,000 reads a second, and answers 1,000.
 	const serviceTime = time.Millisecond
 	const maxQueueDelay = 25 * time.Millisecond
@@ -244,12 +257,13 @@ func TestClientRefusesMostExcessReadsOfAnOverloadedGatewayItself(t *testing.T) {
 		answerCount++
 		return normalLatency, nil
 	}
+	s.isThrottling = func(gateway int) bool { return gateway == 0 && busyUntil-s.now > maxQueueDelay/2 }
 	s.run(time.Second)
 	answerCount = 0
 	s.run(time.Second)
 	require.GreaterOrEqual(t, answerCount, 990)
-	require.Less(t, s.sentCounts[0], 1600)
-	require.GreaterOrEqual(t, s.sentCounts[1], s.startedCount/2)
+	require.Less(t, s.sentCounts[0], 1400)
+	require.Empty(t, s.errors, "expected the other gateway to take the excess")
 
 	s.behaviors[0] = answerAfter(normalLatency)
 	s.run(10 * time.Millisecond)
@@ -282,6 +296,7 @@ func TestThrottleStartsSoonAfterALongPeriodWithoutRefusals(t *testing.T) {
 	isOverloaded := false
 	s := newSimulationWithLateReads(func(uint64) bool { return isOverloaded })
 	isOverloaded = true
+	s.isThrottling = func(int) bool { return true }
 	s.run(100 * simulationStep)
 	require.Positive(t, s.countThrottledReads())
 }
@@ -327,6 +342,7 @@ func TestStoreErrorIsRetriedOnFewGateways(t *testing.T) {
 
 func TestSilentStreamIsReplaced(t *testing.T) {
 	s := newSimulation(1)
+	s.isConnectionLost = true
 	s.behaviors[0] = func(uint64) (time.Duration, *Error) {
 		if s.streamNumbers[0] == 0 {
 			return never, nil
@@ -337,6 +353,44 @@ func TestSilentStreamIsReplaced(t *testing.T) {
 	require.Empty(t, s.errors)
 	require.Equal(t, 1, s.streamNumbers[0])
 	require.Less(t, slices.Max(s.latencies), pingDelay+minPingTimeout+2*retryDelay)
+}
+
+func TestBusyGatewaysKeepTheirStreamsAndAnswerEveryRead(t *testing.T) {
+	for _, gatewayCount := range []int{1, 2} {
+		s := newSimulation(gatewayCount)
+		s.drain(t)
+		s.behaviors = slices.Repeat([]gatewayBehavior{answerAfter(1500 * time.Millisecond)}, gatewayCount)
+		s.run(time.Second)
+		s.drain(t)
+		require.Empty(t, s.errors)
+		require.Equal(t, make([]int, gatewayCount), s.streamNumbers)
+	}
+}
+
+func TestReadsLeaveASilentGatewayWithoutTokens(t *testing.T) {
+	s := newSimulation(2)
+	s.drain(t)
+	s.router.tokens = 0
+	s.router.urgentTokens = 0
+	s.behaviors[0] = answerAfter(never)
+	s.run(2 * simulationStep)
+	s.drain(t)
+	require.Empty(t, s.errors)
+	require.Greater(t, slices.Max(s.latencies), minPingTimeout)
+}
+
+func TestOverloadedGatewayGetsNoCopies(t *testing.T) {
+	s := newSimulation(2)
+	s.behaviors = slices.Repeat([]gatewayBehavior{answerAfter(100 * time.Millisecond)}, 2)
+	s.isThrottling = func(int) bool { return true }
+	s.run(time.Second)
+	s.run(time.Second)
+	require.Equal(t, s.startedCount-s.countThrottledReads(), s.sentCounts[0]+s.sentCounts[1])
+
+	s.isThrottling = nil
+	s.run(throttleTimeout + 100*time.Millisecond)
+	s.run(100 * time.Millisecond)
+	require.Empty(t, s.errors)
 }
 
 func TestStreamThatAnswersPingsIsKept(t *testing.T) {
@@ -363,6 +417,8 @@ func TestEveryReadEndsOnceUnderRandomFaults(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		s := newSimulation(1 + int(seed%4))
 		s.drain(t)
+		s.isConnectionLost = seed%3 == 0
+		s.isThrottling = func(int) bool { return random.IntN(10) == 0 }
 		for i := range s.behaviors {
 			s.behaviors[i] = func(uint64) (time.Duration, *Error) {
 				return latencies[random.IntN(len(latencies))], errs[random.IntN(len(errs))]

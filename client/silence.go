@@ -8,19 +8,20 @@ import (
 const (
 	// A stream that owes a result and has been silent for pingDelay gets a ping, which a gateway answers at once.
 	pingDelay = 100 * time.Millisecond
-	// The ping's timeout doubles with each stream that is replaced in a row, so that a slow link is not taken for a dead one.
+	// The timeout doubles while the silence lasts, and each one begins a check of the stream.
 	minPingTimeout = 500 * time.Millisecond
 	maxPingTimeout = 8 * time.Second
 	// never is a time after all others.
 	never time.Duration = math.MaxInt64
 )
 
-// silenceDetector tells when a stream must be pinged or replaced. A paused gateway or a lost connection causes no error by itself.
+// silenceDetector tells when a stream must be pinged or checked. A paused gateway or a lost connection causes no error by itself.
 type silenceDetector struct {
 	isWaiting bool
 	isPinged  bool
-	// startTime is when the silence began, or when the ping was sent.
-	startTime   time.Duration
+	// startTime is when the silence began, or when the current timeout did.
+	startTime time.Duration
+	// pingTimeout is 0 until the first timeout of this silence.
 	pingTimeout time.Duration
 }
 
@@ -36,27 +37,22 @@ func (d *silenceDetector) recordPing(now time.Duration) {
 	d.startTime = now
 }
 
-// recordMessage shortens the timeout again if the message arrived without a ping.
-func (d *silenceDetector) recordMessage(now time.Duration, owesResults bool) {
-	if !d.isPinged {
-		d.pingTimeout = 0
-	}
-	d.isWaiting = owesResults
-	d.isPinged = false
+func (d *silenceDetector) recordTimeout(now time.Duration) {
+	d.pingTimeout = min(2*d.getPingTimeout(), maxPingTimeout)
 	d.startTime = now
 }
 
-func (d *silenceDetector) recordEnd() {
-	if d.isPinged {
-		d.pingTimeout = min(2*d.getPingTimeout(), maxPingTimeout)
-	}
-	d.isWaiting = false
-	d.isPinged = false
+func (d *silenceDetector) recordMessage(now time.Duration, owesResults bool) {
+	*d = silenceDetector{isWaiting: owesResults, startTime: now}
 }
+
+func (d *silenceDetector) recordEnd() { *d = silenceDetector{} }
+
+func (d *silenceDetector) hasTimedOut() bool { return d.pingTimeout > 0 }
 
 func (d *silenceDetector) getPingTimeout() time.Duration { return max(d.pingTimeout, minPingTimeout) }
 
-// getDeadline returns when to ping the stream or, if isPinged, to replace it.
+// getDeadline returns when to ping the stream or, if isPinged, to check it.
 func (d *silenceDetector) getDeadline() time.Duration {
 	switch {
 	case d.isPinged:

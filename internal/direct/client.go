@@ -117,7 +117,7 @@ func (c *Client) openStream(ctx context.Context, method string, isBulk, needsKee
 		config.NextProtos = []string{"h2"} // the port is gRPC's, which accepts no other
 		s.conn = tls.Client(s.socket, config)
 	}
-	s.reader = bufio.NewReaderSize(s.conn, readBufferBytes)
+	s.reader = bufio.NewReaderSize(s.conn, initialReadBufferBytes)
 
 	header := url.Values{}
 	outgoing, _ := metadata.FromOutgoingContext(ctx)

@@ -94,7 +94,7 @@ func (s *Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 	}
 	s.running.Go(func() {
 		defer raw.Close()
-		call := &serverStream{stream: stream{Encoding: s.encoding, socket: socket, conn: conn, reader: bufio.NewReaderSize(conn, readBufferBytes)}}
+		call := &serverStream{stream: stream{Encoding: s.encoding, socket: socket, conn: conn, reader: bufio.NewReaderSize(conn, initialReadBufferBytes)}}
 		client := &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: localAddress{raw.LocalAddr(), raw}, AuthInfo: authInfo}
 		call.ctx, call.cancel = context.WithCancelCause(peer.NewContext(context.Background(), client))
 		// The connection closes first, so that the client sees UNAVAILABLE and not the handler's CANCELLED.

@@ -11,6 +11,7 @@ package direct
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"encoding/binary"
 	"io"
@@ -37,7 +38,9 @@ const (
 
 const (
 	frameHeaderBytes = 5
-	readBufferBytes  = 64 << 10
+	// A stream reads into initialReadBufferBytes until it has found that buffer full. Most of a gateway's streams never do.
+	initialReadBufferBytes = 4 << 10
+	readBufferBytes        = 64 << 10
 	// From this size on, a second system call is cheaper than copying a message behind its header.
 	uncopiedMessageBytes = 16 << 10
 )
@@ -56,6 +59,8 @@ type stream struct {
 	socket *socket
 	conn   net.Conn // socket, or TLS on top of it
 	reader *bufio.Reader
+	// hasFilledReader is set once a read has filled the buffer of reader.
+	hasFilledReader bool
 	// isCompressed is set by the handshake of a Bulk call.
 	isCompressed bool
 	// hasKeepalive is set by the handshake of a Keepalive call.
@@ -113,6 +118,7 @@ func (s *stream) writeUncopiedFrame(kind byte, data []byte) error {
 // readFrame passes the next frame to consume, which must not retain data. An error of the connection is
 // converted to a status.
 func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) error) error {
+	s.maybeGrowReader()
 	header, err := s.reader.Peek(frameHeaderBytes)
 	for err == nil && s.hasKeepalive && header[0] == kindKeepalive {
 		_, _ = s.reader.Discard(frameHeaderBytes) // Peek has buffered them
@@ -125,9 +131,10 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 	if size > maxBytes {
 		return s.fail(sizeError{size, maxBytes})
 	}
+	s.hasFilledReader = s.hasFilledReader || s.reader.Buffered() == s.reader.Size()
 	_, _ = s.reader.Discard(frameHeaderBytes) // Peek has buffered them
 	var data []byte
-	if size <= readBufferBytes {
+	if size <= s.reader.Size() {
 		data, err = s.reader.Peek(size)
 		_, _ = s.reader.Discard(len(data))
 	} else {
@@ -143,6 +150,14 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 		return s.consumeCompressedFrame(data, maxBytes, consume)
 	}
 	return consume(kind, data)
+}
+
+// maybeGrowReader replaces a reader whose initial buffer has been too small.
+func (s *stream) maybeGrowReader() {
+	if s.hasFilledReader && s.reader.Size() < readBufferBytes {
+		buffered, _ := s.reader.Peek(s.reader.Buffered()) // it reads nothing
+		s.reader = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(buffered), s.conn), readBufferBytes)
+	}
 }
 
 // sizeError reports a received message above the limit.

@@ -96,6 +96,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	options.OnPublication = reads.generations.publish
 	options.OnStatus = func(status loop.Status) {
 		reads.metrics.recordStatus(mainLoop, status)
+		reads.epoch.Store(status.Epoch)
 		health.setImpairment(ctx, status.Impairment)
 	}
 	if err := reads.driver.start(ctx, n.Dialer, options); err != nil {

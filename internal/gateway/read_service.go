@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -39,6 +40,8 @@ type readService struct {
 	metrics     *metrics
 	tracer      *tracer
 	generations *generationFeed
+	// epoch is loop.Status.Epoch.
+	epoch atomic.Uint64
 }
 
 // describeService replaces the generated handlers of reads with ones that leave messages encoded.

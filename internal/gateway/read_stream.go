@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/gateway/admission"
+	"github.com/bilmora/genpin/internal/gateway/loop"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/wait"
@@ -35,6 +38,8 @@ type readStream struct {
 	// sender is nil unless this is a direct stream.
 	sender direct.Sender
 	caller *caller
+	// sendClock belongs to the goroutine that receives.
+	sendClock admission.SendClock
 	// unansweredCount reads have been submitted and not encoded.
 	unansweredCount atomic.Int64
 	hasEnded        atomic.Bool
@@ -114,7 +119,7 @@ func (r *readStream) receiveRequests() error {
 	}
 }
 
-// waitForRoom stops receiving from a client that does not even take its errors.
+// waitForRoom stops receiving from a client that does not even take its errors. It fails once the stream has ended.
 func (r *readStream) waitForRoom() error {
 	for r.caller.unsentBytes.Load() > 2*limits.MaxUnsentResultBytes {
 		select {
@@ -123,12 +128,12 @@ func (r *readStream) waitForRoom() error {
 			return r.stream.Context().Err()
 		}
 	}
-	return nil
+	return r.stream.Context().Err()
 }
 
 // appendRead decodes the ContextRequest at which requests stands, or marks requests as malformed.
 func (r *readStream) appendRead(reads []*read.Read, requests *wire.Reader, now time.Duration) []*read.Read {
-	var id, timeoutMilliseconds uint64
+	var id, timeoutMilliseconds, sendTimeMicroseconds uint64
 	var body, traceparent []byte
 	fields := wire.Reader{Rest: requests.Bytes}
 	for fields.Next() {
@@ -137,6 +142,8 @@ func (r *readStream) appendRead(reads []*read.Read, requests *wire.Reader, now t
 			id = fields.Integer
 		case fieldnumber.ContextRequestTimeoutMs:
 			timeoutMilliseconds = min(fields.Integer, math.MaxUint32)
+		case fieldnumber.ContextRequestSendTimeUs:
+			sendTimeMicroseconds = fields.Integer
 		case fieldnumber.ContextRequestRequest:
 			body = fields.Bytes
 		case fieldnumber.ContextRequestTraceparent:
@@ -147,11 +154,30 @@ func (r *readStream) appendRead(reads []*read.Read, requests *wire.Reader, now t
 		*requests = wire.Reader{IsMalformed: true}
 		return reads
 	}
-	decoded := r.service.decodeRequest(body, now, time.Duration(timeoutMilliseconds)*time.Millisecond)
+	var delay time.Duration
+	if sendTimeMicroseconds != 0 {
+		delay = r.sendClock.ObserveRequest(time.Duration(sendTimeMicroseconds)*time.Microsecond, now, r.service.epoch.Load())
+	}
+	decoded := r.decodeDelayedRequest(body, now, read.LimitTimeout(time.Duration(timeoutMilliseconds)*time.Millisecond), delay)
 	decoded.ID = id
 	decoded.IsPing = body == nil
 	decoded.Traceparent = string(traceparent)
 	return append(reads, decoded)
+}
+
+// decodeDelayedRequest returns the read of a request that has already used delay of its timeout. If that is all of it, or
+// during overload over half, the read has an error and body is not decoded.
+func (r *readStream) decodeDelayedRequest(body []byte, now, timeout, delay time.Duration) *read.Read {
+	isLate := delay > timeout/2
+	isShed := isLate && r.service.driver.isOverloaded.Load()
+	if delay >= timeout || isShed {
+		dropped := r.service.factory.NewEmpty(now, timeout)
+		dropped.Err = loop.ErrLate
+		return dropped
+	}
+	decoded := r.service.decodeRequest(body, now, timeout-delay)
+	decoded.IsLate = isLate
+	return decoded
 }
 
 func (r *readStream) addResult(finished *read.Read) (needsFlush bool) {
@@ -243,6 +269,9 @@ func (r *readStream) sendBatch(results []*read.Read, size int) error {
 
 // appendResults appends the fields of a ContextResultBatch, and releases the completed reads.
 func (r *readStream) appendResults(message []byte, results []*read.Read) []byte {
+	if slices.ContainsFunc(results, func(finished *read.Read) bool { return finished.ShouldThrottle }) {
+		message = wire.AppendVarint(message, fieldnumber.ContextResultBatchIsOverloaded, 1)
+	}
 	for _, finished := range results {
 		var resultStart, responseStart int
 		message, resultStart = wire.BeginLargeField(message, fieldnumber.ContextResultBatchResults)

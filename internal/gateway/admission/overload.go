@@ -12,12 +12,16 @@ const (
 	// maxWarmUpQueueDelay replaces onsetQueueDelay for warmUpPeriodCount periods from one with a cold cache.
 	warmUpPeriodCount   = 10
 	maxWarmUpQueueDelay = 2 * time.Second
-	// Overload ends after endPeriodCount periods without a refusal.
+	// Overload ends after endPeriodCount periods in which no client was refused or throttled.
 	endPeriodCount = 3
 	// maxQueueDelay is the longest expected wait for which a read is admitted during overload.
 	maxQueueDelay = 25 * time.Millisecond
 	// minAdmittedTurns keeps the queue from running empty when the throughput is low.
 	minAdmittedTurns = 32
+	// An epoch of SendClock lasts epochPeriodCount periods, or overloadedEpochPeriodCount during overload, when no request
+	// may arrive without a delay.
+	epochPeriodCount           = 5
+	overloadedEpochPeriodCount = 100
 )
 
 // OverloadDetector tells a queue that keeps growing from one that drains. The zero value has seen no overload.
@@ -37,6 +41,8 @@ type OverloadDetector struct {
 	remainingPeriodCount int
 	// admittedTurns is how many reads start within maxQueueDelay.
 	admittedTurns int
+	// epochProgress is the epoch multiplied by overloadedEpochPeriodCount.
+	epochProgress uint64
 }
 
 // ObserveStart records that a read has started.
@@ -75,6 +81,11 @@ func (d *OverloadDetector) EndPeriod(length int, elapsed time.Duration) {
 	} else if d.remainingPeriodCount > 0 {
 		d.remainingPeriodCount--
 	}
+	if d.IsOverloaded() {
+		d.epochProgress++
+	} else {
+		d.epochProgress += overloadedEpochPeriodCount / epochPeriodCount
+	}
 	startedWithinDelay := int(throughput * maxQueueDelay.Seconds())
 	d.admittedTurns = max(startedWithinDelay, minAdmittedTurns)
 	d.previousLength = length
@@ -95,3 +106,13 @@ func (d *OverloadDetector) ShouldRefuse(turnCount int) bool {
 	d.hasRefused = true
 	return true
 }
+
+// ShouldThrottle decides, during overload, whether a client whose next read would start after turnCount others is asked to withhold reads.
+// That begins at half the queue length at which reads are refused, because a refusal costs two messages and the request
+// to throttle, which accompanies a result, none.
+func (d *OverloadDetector) ShouldThrottle(turnCount int) bool {
+	return d.ShouldRefuse(2 * turnCount)
+}
+
+// GetEpoch returns the epoch for SendClock. It counts periods, so it does not advance while the process is paused.
+func (d *OverloadDetector) GetEpoch() uint64 { return d.epochProgress / overloadedEpochPeriodCount }

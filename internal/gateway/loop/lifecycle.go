@@ -29,6 +29,8 @@ func (l *Loop) Submit(client *Client, r *read.Read, arrivedDuringOverload bool) 
 		l.finishRead(t, r.Err)
 	case l.isStopped:
 		l.finishRead(t, errStopped)
+	case client.isClosed.Load():
+		l.finishRead(t, errCanceled)
 	case arrivedDuringOverload && l.shouldRefuse(t):
 		l.finishRead(t, errOverloaded)
 	default:
@@ -41,9 +43,16 @@ func (l *Loop) Submit(client *Client, r *read.Read, arrivedDuringOverload bool) 
 
 // shouldRefuse spares a read that will get a permit from its client's share, however slowly the other permits are freed.
 func (l *Loop) shouldRefuse(t *task) bool {
-	flow := t.getFlow()
-	isWithinShare := l.permits.IsBelowEqualShare(&t.client.permitShare, flow.GetLength()+1)
-	return !isWithinShare && l.overload.ShouldRefuse(l.queue.GetTurnsUntilServed(flow))
+	return !l.isWithinShare(t) && l.overload.ShouldRefuse(l.queue.GetTurnsUntilServed(t.getFlow()))
+}
+
+// shouldThrottle decides whether the result of t asks its client to withhold reads.
+func (l *Loop) shouldThrottle(t *task) bool {
+	return l.overload.IsOverloaded() && !l.isWithinShare(t) && l.overload.ShouldThrottle(l.queue.GetTurnsUntilServed(t.getFlow()))
+}
+
+func (l *Loop) isWithinShare(t *task) bool {
+	return l.permits.IsBelowEqualShare(&t.client.permitShare, t.getFlow().GetLength()+1)
 }
 
 func (l *Loop) hasPermitRoom(t *task) bool { return l.permits.HasRoom(&t.client.permitShare) }
@@ -234,7 +243,11 @@ func (l *Loop) finishRead(t *task, err *apierror.Error) {
 	} else {
 		r.DiscardResults()
 	}
+	if err != nil && r.IsLate && l.now >= t.deadline {
+		err = ErrLate // the node that err names has had too little time
+	}
 	r.Err = err
+	r.ShouldThrottle = l.shouldThrottle(t)
 	r.Span.End = l.now
 	owner := t.client.owner
 	l.removeTask(t)

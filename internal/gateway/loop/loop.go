@@ -49,7 +49,9 @@ const (
 
 var (
 	errOverloaded = apierror.New(apierror.Overloaded, "the gateway has more reads than it can serve; retry with backoff")
-	errCanceled   = apierror.FromError(context.Canceled)
+	// ErrLate is the error of a read whose time ran out because it waited on its way to the loop.
+	ErrLate     = apierror.New(apierror.Overloaded, "the request used most of its timeout before the gateway could read it; retry with backoff")
+	errCanceled = apierror.FromError(context.Canceled)
 	// errStopped has no reason, like a broken connection, so that clients try another gateway.
 	errStopped = &apierror.Error{Code: codes.Unavailable, Message: "the gateway is shutting down"}
 )
@@ -94,6 +96,8 @@ type Status struct {
 	// Impairment says why other gateways may serve reads that this one cannot, or is empty.
 	Impairment string
 	Published  uint64
+	// Epoch is the argument of admission.SendClock.
+	Epoch uint64
 	// Staleness is in seconds, and NaN if unknown.
 	Staleness          float64
 	ReadCount          int
@@ -298,6 +302,7 @@ func (l *Loop) takeStatus() Status {
 	status := Status{
 		Impairment:        l.describeImpairment(),
 		Published:         l.tracker.GetPublished(),
+		Epoch:             l.overload.GetEpoch(),
 		Staleness:         math.NaN(),
 		ReadCount:         len(l.tasks),
 		RestartCount:      l.restartCount,

@@ -81,6 +81,9 @@ func TestOverloadSparesAClientBelowItsShare(t *testing.T) {
 	s.runLoad(light, 1000, 1500*time.Millisecond)
 	require.Contains(t, heavy.countErrors(), apierror.Overloaded)
 	light.requireSuccess(t, 150*time.Millisecond)
+	isThrottledAnswer := func(result outcome) bool { return result.shouldThrottle && result.err == nil }
+	require.True(t, slices.ContainsFunc(heavy.outcomes, isThrottledAnswer))
+	require.False(t, slices.ContainsFunc(light.outcomes, isThrottledAnswer))
 }
 
 // The graph hosts take 5 ms for a query, and stay busy, so the permits of the walks are freed slowly.

@@ -322,10 +322,11 @@ type outcome struct {
 	arrivedAt time.Duration
 	latency   time.Duration
 	// executionTime is what the feature store took in the last attempt.
-	executionTime time.Duration
-	generation    uint64
-	grant         selection.Grant
-	err           *apierror.Error
+	executionTime  time.Duration
+	generation     uint64
+	grant          selection.Grant
+	err            *apierror.Error
+	shouldThrottle bool
 }
 
 type submission struct {
@@ -418,7 +419,7 @@ func (s *simulation) checkDelivery(_ any, r *read.Read) {
 	w := submitted.workload
 	w.outcomes = append(w.outcomes, outcome{
 		arrivedAt: r.Span.Start, latency: s.now - r.Span.Start, executionTime: r.StoreSpans[0].End - r.StoreSpans[0].Start,
-		generation: r.Generation, grant: r.Grant, err: r.Err,
+		generation: r.Generation, grant: r.Grant, err: r.Err, shouldThrottle: r.ShouldThrottle,
 	})
 	r.Release()
 }

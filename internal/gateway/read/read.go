@@ -65,6 +65,8 @@ type Header struct {
 	Traceparent string
 	UnsentBytes int
 	IsPing      bool
+	// IsLate is set if the request used over half of its timeout before the gateway read it.
+	IsLate bool
 	// IsJSON makes the response's FeatureGroup.values JSON, for a caller that converts the rest with ResponseFormat.
 	IsJSON bool
 
@@ -79,6 +81,8 @@ type Header struct {
 	Generation uint64
 	Grant      selection.Grant
 	Span       Span
+	// ShouldThrottle is set if the caller has more than its share of an overloaded loop.
+	ShouldThrottle bool
 	// StoreSpans are those of the last attempt, indexed like cluster.StoreKinds.
 	StoreSpans [fanout.StoreCount]Span
 }
@@ -102,13 +106,18 @@ type Read struct {
 
 // NewEmpty returns a read of nothing but a generation, which arrived at now. A timeout of 0 means the default.
 func (f *Factory) NewEmpty(now, timeout time.Duration) *Read {
-	if timeout <= 0 {
-		timeout = limits.DefaultReadTimeout
-	}
 	r := f.pool.Get().(*Read)
 	r.Span.Start = now
-	r.Deadline = now + min(timeout, limits.MaxReadTimeout)
+	r.Deadline = now + LimitTimeout(timeout)
 	return r
+}
+
+// LimitTimeout returns the timeout that applies to a read with the requested one, for which 0 means the default.
+func LimitTimeout(requested time.Duration) time.Duration {
+	if requested <= 0 {
+		return limits.DefaultReadTimeout
+	}
+	return min(requested, limits.MaxReadTimeout)
 }
 
 // Decode is NewEmpty for a copy of an encoded GetContextRequest. It sets Err if that is invalid.

@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	"github.com/bilmora/genpin/internal/direct"
+)
+
+// checkStream tells a lost connection from a busy gateway by a ping on a new connection. A gateway reads its connections in
+// turn, so however busy it is, it answers the stream's own ping first. See journal/gateway-overload.md.
+func (m *readMultiplexer) checkStream(gateway int) {
+	stream := m.streams[gateway]
+	stream.endCheck()
+	switch stream.call.(type) {
+	case nil:
+		// The stream's connection is new itself, and opening it has a timeout.
+	case *direct.ClientStream:
+		ctx, cancel := context.WithCancel(context.Background())
+		stream.cancelCheck = cancel
+		go m.runCheck(ctx, gateway, stream)
+	default:
+		// A new stream would share the gRPC connection, which the endpoint replaces if it is lost.
+		m.gateways[gateway].avoid()
+	}
+}
+
+func (s *readStream) endCheck() {
+	if s.cancelCheck != nil {
+		s.cancelCheck()
+		s.cancelCheck = nil
+	}
+}
+
+// runCheck ends stream if a new connection answers or fails before ctx ends.
+func (m *readMultiplexer) runCheck(ctx context.Context, gateway int, stream *readStream) {
+	if call, err := m.openCall(ctx, gateway); err == nil {
+		var ping requestQueue
+		ping.addPing()
+		_ = call.SendMsg(encodedMessage(ping.takeMessage())) // a failure also ends RecvMsg
+		_ = call.RecvMsg(messageConsumer(func([]byte) error { return nil }))
+	}
+	m.update(func(now time.Duration) {
+		if ctx.Err() == nil && m.streams[gateway] == stream {
+			message := "the connection to gateway " + m.gateways[gateway].address + " did not answer a ping"
+			m.router.handleStreamEnd(gateway, &Error{Code: codes.Unavailable, Message: message}, now)
+		}
+	})
+}
