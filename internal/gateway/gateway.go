@@ -68,7 +68,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	health := &healthReporter{node: n, generations: reads.generations}
 
 	options := loop.Options{
-		Coordinators: n.Members.Coordinators, Timing: n.Timing,
+		Coordinators: n.Members.Coordinators, Timing: n.Timing, Site: n.Spec.Site,
 		Config:              n.Config,
 		Cache:               documents,
 		History:             history,

@@ -23,8 +23,9 @@ type Reach struct {
 	StableSiteCount int
 	// IsPreferred is set at the cluster's preferred_site.
 	IsPreferred bool
-	// Distance is the round trip to the nearest majority, which each commit takes, plus that to the farthest reachable
-	// site. A role adds the round trip to another group's leader if its own leader calls that for every commit.
+	// Distance is twice the round trip to the nearest majority, because an append and a publication each take two
+	// commits, plus that to the farthest reachable site. A role adds the round trip to another group's leader
+	// if its own leader calls that for every commit.
 	Distance time.Duration
 }
 
@@ -46,7 +47,7 @@ func ComputeDistance(view membership.View, roundTripBySite map[string]time.Durat
 		return farthest
 	}
 	slices.Sort(roundTrips)
-	return roundTrips[len(roundTrips)/2] + farthest
+	return 2*roundTrips[len(roundTrips)/2] + farthest
 }
 
 // isFartherThan reports whether other is the better site for a leader, by preference and then by distance.

@@ -89,7 +89,7 @@ func (l *Loop) shouldTrustLease(t *task) bool {
 		return false
 	}
 	lacksConfirmations := l.now-max(l.confirmer.GetConfirmedAt(), 0) > confirmationTimeout
-	return lacksConfirmations || l.hasRoutes && l.now-t.pin.ArrivedAt >= t.deadline-l.now
+	return lacksConfirmations || l.isLeaseAnnounced(t) || l.hasRoutes && l.now-t.pin.ArrivedAt >= t.deadline-l.now
 }
 
 // predictGeneration replaces the proposed generation that a default read has selected, if its publication will come
@@ -140,12 +140,14 @@ func (l *Loop) startQueuedReads() {
 
 // awaitCoordinator puts t in a phase that waits for what action names.
 func (l *Loop) awaitCoordinator(t *task, next phase, action selection.Action) {
-	switch {
-	case action == selection.AwaitConfirmation:
+	switch action {
+	case selection.AwaitConfirmation:
 		l.requestConfirmation(t)
-	case action == selection.AwaitHead:
+	case selection.AwaitHead:
 		l.confirmer.RequestHead()
-	case !t.isAwaitingPublication:
+	}
+	needsPublication := action == selection.AwaitPublication || l.isSessionAhead(t)
+	if needsPublication && !t.isAwaitingPublication {
 		t.isAwaitingPublication = true
 		l.publicationWaiters = append(l.publicationWaiters, t.getReference())
 	}
@@ -298,7 +300,7 @@ func (l *Loop) expireReads() {
 
 // expireSpeculations restarts, at the published generation, the reads whose own is taking too long to be committed.
 func (l *Loop) expireSpeculations() {
-	timeout := speculationRoundCount * l.confirmer.GetRoundTrip()
+	timeout := l.getSpeculationTimeout()
 	// restartRead may append to the list.
 	count := len(l.speculations)
 	for index := range count {

@@ -60,9 +60,11 @@ var (
 type Options struct {
 	Config       *cluster.Config
 	Coordinators membership.View
-	Timing       timing.Profile
-	Connect      fanout.ConnectFunc
-	Cache        *cache.Cache
+	// Site is the gateway's, or "".
+	Site    string
+	Timing  timing.Profile
+	Connect fanout.ConnectFunc
+	Cache   *cache.Cache
 	// History is shared with all other users of Cache.
 	History *selection.History
 	// MaxExecutingReads is the admission.Quota of the reads that the stores work on; further ones are queued.
@@ -189,6 +191,7 @@ func New(options Options) *Loop {
 	l.confirmer = confirmation.New(options.Coordinators, len(options.Config.Gateways), options.Connect, confirmationHandler{l})
 	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l})
 	l.tracker = selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow, l.router.HasShardPassed)
+	l.enableSites()
 	return l
 }
 

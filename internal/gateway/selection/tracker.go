@@ -80,6 +80,9 @@ func NewTracker(history *History, leaseTTL, grantWindow time.Duration, hasShardP
 // GetPublished returns the highest generation that is known to be published, or 0.
 func (t *Tracker) GetPublished() uint64 { return t.published }
 
+// GetProposed returns the generation that is being published, or else GetPublished.
+func (t *Tracker) GetProposed() uint64 { return t.proposed }
+
 // GetFloor returns the oldest generation that may still be retained.
 func (t *Tracker) GetFloor() uint64 { return t.floor }
 
