@@ -102,19 +102,19 @@ At `3e98c9f`, 193 seeds above 48 were run before time ran out. 191 passed. Those
 | `HISTORY_MISMATCH` in 3 of the first 4 seeds | The documented halt of a set on wrong disks, which no earlier schedule had caused. The checker accepts it only then, and the recorder opens the Go producers again |
 | Seed 34 of 48: P2, a unique key | The workload: one-off appends without a receipt wrote shared keys, so their order was unknown. They no longer do |
 | Seed 122: P10, no confirmation for 6 s | The schedule isolated a coordinator as a single fault while the log shows it still paired, after a lost member. That case is documented to wait. Single faults now begin only once no member is paired. The fix changed the executable, so that run could not be repeated with it |
-| Seed 156: two `HISTORY_MISMATCH` errors | **Open.** Set 0 had run on old disks. Up to 0.8 s after its right disks were back, two calls still got the earlier refusal, apparently from the nodes of set 1. That ended by itself, and nothing was lost. But a producer takes this error as final |
+| Seed 156: two `HISTORY_MISMATCH` errors | K601, fixed since. Set 0 had run on old disks. Up to 0.8 s after its right disks were back, two calls still got the earlier refusal, apparently from the nodes of set 1. That ended by itself, and nothing was lost. But a producer takes this error as final |
 | Seeds 98 and 203 did not replay | **Open.** The cause is unknown. All four runs passed |
 
 No sweep found a lost write or a wrong answer.
 
 ## A sweep of `5577c45`
 
-`scripts/simulate -j 32 -r -s 49-448`, beside a run of CI: 400 seeds ended, 5 failed, and 7 of those that passed took another course the second time (85, 203, 219, 225, 302, 315, 352), for an unknown cause.
-No checked history had a lost write or a wrong answer. The contents of seeds 286 and 361 were not checked.
+`scripts/simulate -j 32 -r -s 49-448`, beside a run of CI. Five seeds failed, and 7 of those that passed took another course the second time (85, 203, 219, 225, 302, 315, 352).
+No checked history had a lost write or a wrong answer. The first version of this table omitted seed 329.
 
-| Seed | Failure | State |
+| Seed | Failure | Explanation |
 |---|---|---|
-| 55 | `HISTORY_MISMATCH` from set 1 about set 0's old disks, outside the time that the checker allows | Open; it looks like seed 156 (K601) |
-| 286 | `lockTermForChunk` never waits | By reading: at exactly `orderDeadline`, `After` is false and the timer fires at once, which only a simulated clock sustains. Not fixed |
-| 361 | Set 1 still answered that it has old disks, and publication had not recovered after 2 minutes | Open (K602), not examined |
-| 379 | A backfill chunk got `STREAM_NOT_FOUND` for its live stream 2 s into the run | Probably the workload names the stream before it has opened it. Not examined |
+| 55 | `HISTORY_MISMATCH` from set 1 about set 0's old disks, after the right ones were back | [K601](bugs/bug-k760-stale-report-of-replaced-disks.md), as in seed 156. Fixed |
+| 286 | `lockTermForChunk` never waits | At exactly `orderDeadline`, `After` was false and the timer fired at once, which only a simulated clock sustains. Fixed, with a test |
+| 329, 361 | Set 1 still answered that it has old disks, and publication had not recovered after 2 minutes | [K602](bugs/bug-k760-stale-report-of-replaced-disks.md): the schedule erased the only current disks. Nothing was lost by the cluster, but the examination found K760 |
+| 379 | A backfill chunk got `STREAM_NOT_FOUND` for its live stream 2 s into the run | The workload named the stream before it had opened it, and the answer was right. Chunks now name it only afterwards |

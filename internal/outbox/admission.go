@@ -70,7 +70,7 @@ func (a *admission) checkWritable() error {
 	if err := a.disk.checkSpace(); err != nil {
 		return err
 	}
-	if err := a.cuts.CheckBlockers(); err != nil {
+	if err := a.cuts.ConfirmBlockers(); err != nil {
 		return err
 	}
 	return a.sets.checkSets()

@@ -86,8 +86,9 @@
 // the lineage has skipped, and every role refuses those (package lineage).
 //
 // The other sets cannot tell old disks either, but the cuts can. After its own cold start, a set takes requests only
-// once all its partitions contain the positions that the head claims. Each leader then commits an entry without events,
-// which tells later leaders that the check has passed.
+// once the sequencer has discarded the set's uncut reports, and all its partitions contain the positions that the head
+// then claims. Each leader then commits an entry without events, which tells later leaders that the check has passed.
+// From that entry's cut on, these disks are the right ones, and any that they have replaced are old.
 //
 // A sequencer with empty disks looks like a new cluster. So a history is recorded in the backup location before its
 // first acknowledgement, and begins only if that has nothing of the cluster, or a restore that has not been used.

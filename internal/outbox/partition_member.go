@@ -154,7 +154,7 @@ func (m *partitionMember) WaitForCommitted(ctx context.Context) error {
 
 // lockTerm takes leaderMutex and returns the term that this member leads. After an error the mutex is free.
 func (m *partitionMember) lockTerm(ctx context.Context) (*leaderTerm, error) {
-	if err := m.cuts.CheckBlockers(); err != nil {
+	if err := m.cuts.ConfirmBlockers(); err != nil {
 		return nil, err
 	}
 	for {
@@ -182,7 +182,7 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 			return err
 		}
 	}
-	head, err := m.cuts.SyncHead(ctx)
+	head, err := m.syncHeadForCheck(ctx, number)
 	if err == nil {
 		err = m.WaitForCommitted(ctx)
 	}

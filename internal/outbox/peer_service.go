@@ -77,6 +77,18 @@ func (s *peerService) ClaimEpoch(ctx context.Context, request *outboxpb.ClaimEpo
 	return claimEpoch(ctx, s.node.Config, request)
 }
 
+// DiscardProgress implements OutboxPeerService.
+func (s *peerService) DiscardProgress(ctx context.Context, request *outboxpb.DiscardProgressRequest,
+) (*outboxpb.DiscardProgressResponse, error) {
+	if setCount := len(s.node.Config.Outbox.Sets); int(request.Set) >= setCount {
+		return nil, apierror.NewInvalidField("set", request.Set, "expected an index below %d", setCount)
+	}
+	if s.groups.sequencer == nil {
+		return nil, s.groups.sequencerRoute.NewNotLeader()
+	}
+	return &outboxpb.DiscardProgressResponse{}, s.groups.sequencer.discardProgress(ctx, int(request.Set))
+}
+
 // SyncCuts implements OutboxPeerService.
 func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList]) error {
 	first, err := call.Recv()
@@ -91,8 +103,9 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 	if err := s.groups.sequencer.comparePeerHead(ctx, first.HistoryId, first.AfterGeneration); err != nil {
 		return err
 	}
+	callNumber := s.groups.sequencer.beginProgressCall()
 	// This goroutine ends after the handler, because only the handler's return interrupts Recv.
-	go func() { cancel(s.receiveProgress(call)) }()
+	go func() { cancel(s.receiveProgress(call, callNumber)) }()
 	heartbeat := wait.AfterAligned(heartbeatInterval)
 	for sentGeneration, isHeartbeatDue := first.AfterGeneration, true; s.groups.sequencerRoute.IsLocalLeader(); {
 		list := &outboxpb.CutList{}
@@ -128,14 +141,16 @@ func (s *peerService) SyncCuts(call grpc.BidiStreamingServer[outboxpb.SyncCutsRe
 	return s.groups.sequencerRoute.NewNotLeader()
 }
 
-func (s *peerService) receiveProgress(call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList]) error {
+func (s *peerService) receiveProgress(
+	call grpc.BidiStreamingServer[outboxpb.SyncCutsRequest, outboxpb.CutList], callNumber uint64,
+) error {
 	for {
 		request, err := call.Recv()
 		if err != nil {
 			return err
 		}
 		for _, progress := range request.Partitions {
-			if err := s.groups.sequencer.recordProgress(progress); err != nil {
+			if err := s.groups.sequencer.recordProgress(callNumber, progress); err != nil {
 				return err
 			}
 		}

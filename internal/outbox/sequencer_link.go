@@ -85,9 +85,10 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 	if err != nil {
 		return err
 	}
+	answered := make(chan struct{}, 1)
 	// Recv returns the cause of a failed Send.
 	group.Go(func() error {
-		l.sendProgress(ctx, call)
+		l.sendProgress(ctx, call, answered)
 		return nil
 	})
 	group.Go(func() error {
@@ -98,6 +99,7 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 			}
 			silenceTimer.Reset(l.node.Timing.GetPeerTimeout())
 			l.messageTime.Set(time.Now())
+			wait.Notify(answered)
 			var blocker *apierror.Error
 			if list.Blocker != nil {
 				blocker = apierror.FromProto(list.Blocker)
@@ -119,10 +121,17 @@ func (l *sequencerLink) callSyncCuts(ctx context.Context, member string) error {
 	return group.Wait()
 }
 
-// sendProgress reports the uncut positions of the live partitions that this node leads.
-func (l *sequencerLink) sendProgress(ctx context.Context, call grpc.BidiStreamingClient[outboxpb.SyncCutsRequest, outboxpb.CutList]) {
+// sendProgress reports the uncut positions of the live partitions that this node leads. It begins once the
+// call is answered, as sequencer.ProgressReports requires.
+func (l *sequencerLink) sendProgress(
+	ctx context.Context, call grpc.BidiStreamingClient[outboxpb.SyncCutsRequest, outboxpb.CutList],
+	answered <-chan struct{},
+) {
 	head := l.cuts.GetHead()
 	err := call.Send(&outboxpb.SyncCutsRequest{HistoryId: head.GetHistoryId(), AfterGeneration: head.GetGeneration(), FollowsCuts: l.remoteCuts != nil})
+	if err == nil {
+		err = wait.Receive(ctx, answered)
+	}
 	for err == nil {
 		var request outboxpb.SyncCutsRequest
 		head = l.cuts.GetHead()

@@ -61,7 +61,7 @@ type sequencerMember struct {
 
 	// mutex guards what other nodes report.
 	mutex               sync.Mutex
-	reportedPositions   [][]partition.Position
+	reports             *sequencer.ProgressReports
 	trimTrigger         sequencer.TrimTrigger
 	trimGeneration      uint64
 	deliveredGeneration uint64
@@ -80,7 +80,7 @@ func newSequencerMember(env *environment, logConfig cutlog.Config) *sequencerMem
 	m := &sequencerMember{
 		node: env.node, router: env.router, ctx: env.ctx, fail: env.fail, cutBytes: env.metrics.cutBytes,
 		route: logConfig.Route, workSignal: make(chan struct{}, 1),
-		reportedPositions: make([][]partition.Position, env.node.Config.Outbox.PartitionCount),
+		reports: sequencer.NewProgressReports(env.node.Config.Outbox.PartitionCount),
 	}
 	m.cuts = cutlog.NewLocal(logConfig)
 	m.historyGuard = newHistoryGuard(m.node, m.fail)
@@ -269,13 +269,15 @@ func (m *sequencerMember) run(ctx context.Context) error {
 func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err error) {
 	_, commitErr := m.commitDraft(func(draft *sequencer.Draft) error {
 		m.mutex.Lock()
-		committed, trimGeneration := append([][]partition.Position(nil), m.reportedPositions...), m.trimGeneration
+		committed := m.reports.List(m.group.GetTermState().Term)
+		trimGeneration := m.trimGeneration
 		// An earlier draft of this generation was not committed, and the watermark would never complete its admissions.
 		m.pacer.DiscardAdmissions(draft.Cut.Generation)
 		m.historyLimiter.DiscardAdmissions(draft.Cut.Generation)
 		m.mutex.Unlock()
 		for _, member := range m.livePartitions {
-			committed[member.index] = selectLaterPositions(committed[member.index], member.listUncutPositions(draft.Cut))
+			applied := member.listUncutPositions(draft.Cut)
+			committed[member.index] = sequencer.SelectLaterPositions(committed[member.index], applied)
 		}
 		m.mutex.Lock()
 		draft.RaiseDelivered(m.deliveredGeneration)
@@ -307,13 +309,6 @@ func (m *sequencerMember) UpdatePausedStores(draft *sequencer.Draft) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	draft.UpdatePausedStores(&m.historyLimiter)
-}
-
-func selectLaterPositions(a, b []partition.Position) []partition.Position {
-	if len(a) == 0 || len(b) > 0 && b[len(b)-1].Offset > a[len(a)-1].Offset {
-		return b
-	}
-	return a
 }
 
 // addBulkEntries admits as many staged entries as the pacer and the cut's cap allow, and one even to a full cut.
@@ -387,18 +382,6 @@ func (m *sequencerMember) readNextBulkEntry(offset, lastOffset uint64) (sequence
 		}
 	}
 	return m.bulkQueue[1], nil
-}
-
-// recordProgress notes committed positions that a partition's leader on another node has reported.
-func (m *sequencerMember) recordProgress(progress *outboxpb.PartitionProgress) error {
-	if int(progress.Partition) >= len(m.reportedPositions) {
-		return fmt.Errorf("partition %d is not one of the %d live partitions", progress.Partition, len(m.reportedPositions))
-	}
-	m.mutex.Lock()
-	m.reportedPositions[progress.Partition] = selectLaterPositions(m.reportedPositions[progress.Partition], partition.DecodePositions(progress.Positions))
-	m.mutex.Unlock()
-	wait.Notify(m.workSignal)
-	return nil
 }
 
 // recordStoreProgress notes what the coordinators of the current history report.

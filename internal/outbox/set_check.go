@@ -9,7 +9,10 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
@@ -25,6 +28,27 @@ import (
 
 // logCheckInterval separates the comparisons of monitorLogs.
 const logCheckInterval = time.Second
+
+// syncHeadForCheck returns the head for checkSet. Until the epoch has a marker, the sequencer may hold uncut positions of
+// the disks that this set ran on before. Those are discarded first, or a later cut could claim what no check has seen.
+func (m *partitionMember) syncHeadForCheck(ctx context.Context, term uint64) (*cutlog.Head, error) {
+	head, err := m.cuts.SyncHead(ctx)
+	if err != nil || !m.needsEpochMarker(term) || head.FormatVersion < format.V4 {
+		return head, err
+	}
+	callContext, cancel := context.WithTimeout(ctx, m.node.Timing.GetLeaderTimeout())
+	defer cancel()
+	request := &outboxpb.DiscardProgressRequest{Set: uint32(m.node.Spec.Set)}
+	// SyncHead has found the sequencer's leader.
+	_, err = router.CallOnce(m.groups.sequencerRoute, func(client router.Client) (*outboxpb.DiscardProgressResponse, error) {
+		return client.DiscardProgress(callContext, request)
+	})
+	if err != nil {
+		return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot check the disks of outbox set %d: %v",
+			m.node.Name, request.Set, err)
+	}
+	return m.cuts.SyncHead(ctx)
+}
 
 // checkSet returns HISTORY_MISMATCH if this partition lacks what head claims, or if term needs the other partitions checked and one does.
 // This member must have applied all entries of earlier terms.
@@ -99,10 +123,10 @@ func (m *partitionMember) compareWithCut(cut *outboxpb.Cut) error {
 	return nil
 }
 
-func (m *partitionMember) newWrongDisksError(format string, arguments ...any) error {
+func (m *partitionMember) newWrongDisksError(template string, arguments ...any) error {
 	return apierror.New(apierror.HistoryMismatch, "outbox set %d has empty or old disks: %s has %s. "+
 		"Put the set's own disks back and restart its nodes. If those are lost for good, restore the cluster with genpin restore",
-		m.node.Spec.Set, m.name, fmt.Sprintf(format, arguments...))
+		m.node.Spec.Set, m.name, fmt.Sprintf(template, arguments...))
 }
 
 // addTerms sets the terms of positions, which must be applied, so that their cuts identify this log.

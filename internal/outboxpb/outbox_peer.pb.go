@@ -606,6 +606,86 @@ func (x *SyncCutsRequest) GetPartitions() []*PartitionProgress {
 	return nil
 }
 
+type DiscardProgressRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Set           uint32                 `protobuf:"varint,1,opt,name=set,proto3" json:"set,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardProgressRequest) Reset() {
+	*x = DiscardProgressRequest{}
+	mi := &file_outbox_peer_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardProgressRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardProgressRequest) ProtoMessage() {}
+
+func (x *DiscardProgressRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardProgressRequest.ProtoReflect.Descriptor instead.
+func (*DiscardProgressRequest) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *DiscardProgressRequest) GetSet() uint32 {
+	if x != nil {
+		return x.Set
+	}
+	return 0
+}
+
+type DiscardProgressResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiscardProgressResponse) Reset() {
+	*x = DiscardProgressResponse{}
+	mi := &file_outbox_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiscardProgressResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiscardProgressResponse) ProtoMessage() {}
+
+func (x *DiscardProgressResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiscardProgressResponse.ProtoReflect.Descriptor instead.
+func (*DiscardProgressResponse) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+}
+
 type PartitionProgress struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition uint32                 `protobuf:"varint,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -617,7 +697,7 @@ type PartitionProgress struct {
 
 func (x *PartitionProgress) Reset() {
 	*x = PartitionProgress{}
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +709,7 @@ func (x *PartitionProgress) String() string {
 func (*PartitionProgress) ProtoMessage() {}
 
 func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[12]
+	mi := &file_outbox_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +722,7 @@ func (x *PartitionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionProgress.ProtoReflect.Descriptor instead.
 func (*PartitionProgress) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{12}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PartitionProgress) GetPartition() uint32 {
@@ -679,7 +759,7 @@ type LogPosition struct {
 
 func (x *LogPosition) Reset() {
 	*x = LogPosition{}
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -691,7 +771,7 @@ func (x *LogPosition) String() string {
 func (*LogPosition) ProtoMessage() {}
 
 func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[13]
+	mi := &file_outbox_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -704,7 +784,7 @@ func (x *LogPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
 func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{13}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LogPosition) GetOffset() uint64 {
@@ -759,7 +839,7 @@ type ReadCutsRequest struct {
 
 func (x *ReadCutsRequest) Reset() {
 	*x = ReadCutsRequest{}
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +851,7 @@ func (x *ReadCutsRequest) String() string {
 func (*ReadCutsRequest) ProtoMessage() {}
 
 func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[14]
+	mi := &file_outbox_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +864,7 @@ func (x *ReadCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadCutsRequest.ProtoReflect.Descriptor instead.
 func (*ReadCutsRequest) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{14}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadCutsRequest) GetFirstGeneration() uint64 {
@@ -817,7 +897,7 @@ type CutList struct {
 
 func (x *CutList) Reset() {
 	*x = CutList{}
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +909,7 @@ func (x *CutList) String() string {
 func (*CutList) ProtoMessage() {}
 
 func (x *CutList) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[15]
+	mi := &file_outbox_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +922,7 @@ func (x *CutList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutList.ProtoReflect.Descriptor instead.
 func (*CutList) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{15}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CutList) GetCuts() []*Cut {
@@ -923,7 +1003,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1015,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[16]
+	mi := &file_outbox_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1028,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{16}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Cut) GetGeneration() uint64 {
@@ -1124,7 +1204,7 @@ type PartitionSource struct {
 
 func (x *PartitionSource) Reset() {
 	*x = PartitionSource{}
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1216,7 @@ func (x *PartitionSource) String() string {
 func (*PartitionSource) ProtoMessage() {}
 
 func (x *PartitionSource) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[17]
+	mi := &file_outbox_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1229,7 @@ func (x *PartitionSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSource.ProtoReflect.Descriptor instead.
 func (*PartitionSource) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{17}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionSource) GetPartition() uint32 {
@@ -1183,7 +1263,7 @@ type PartialEntry struct {
 
 func (x *PartialEntry) Reset() {
 	*x = PartialEntry{}
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1275,7 @@ func (x *PartialEntry) String() string {
 func (*PartialEntry) ProtoMessage() {}
 
 func (x *PartialEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[18]
+	mi := &file_outbox_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1288,7 @@ func (x *PartialEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartialEntry.ProtoReflect.Descriptor instead.
 func (*PartialEntry) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{18}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PartialEntry) GetPartition() uint32 {
@@ -1243,7 +1323,7 @@ type BackfillRecord struct {
 
 func (x *BackfillRecord) Reset() {
 	*x = BackfillRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1335,7 @@ func (x *BackfillRecord) String() string {
 func (*BackfillRecord) ProtoMessage() {}
 
 func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[19]
+	mi := &file_outbox_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1348,7 @@ func (x *BackfillRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillRecord.ProtoReflect.Descriptor instead.
 func (*BackfillRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{19}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BackfillRecord) GetStore() v1.Store {
@@ -1352,7 +1432,7 @@ type EntryHeader struct {
 
 func (x *EntryHeader) Reset() {
 	*x = EntryHeader{}
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1444,7 @@ func (x *EntryHeader) String() string {
 func (*EntryHeader) ProtoMessage() {}
 
 func (x *EntryHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[20]
+	mi := &file_outbox_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1457,7 @@ func (x *EntryHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
 func (*EntryHeader) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{20}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *EntryHeader) GetHistoryId() uint64 {
@@ -1454,7 +1534,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1546,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[21]
+	mi := &file_outbox_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1559,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{21}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -1507,7 +1587,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1599,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[22]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1612,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{22}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -1584,7 +1664,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1596,7 +1676,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1609,7 +1689,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1746,7 +1826,7 @@ type PartitionSnapshot struct {
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1838,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1851,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1827,7 +1907,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1919,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1932,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -1883,7 +1963,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1895,7 +1975,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1908,7 +1988,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -1962,7 +2042,7 @@ type SequencerSnapshot struct {
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1974,7 +2054,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1987,7 +2067,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -2073,7 +2153,10 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\ffollows_cuts\x18\x03 \x01(\bR\vfollowsCuts\x12<\n" +
 	"\n" +
 	"partitions\x18\x04 \x03(\v2\x1c.genpin.v1.PartitionProgressR\n" +
-	"partitions\"g\n" +
+	"partitions\"*\n" +
+	"\x16DiscardProgressRequest\x12\x10\n" +
+	"\x03set\x18\x01 \x01(\rR\x03set\"\x19\n" +
+	"\x17DiscardProgressResponse\"g\n" +
 	"\x11PartitionProgress\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x124\n" +
 	"\tpositions\x18\x02 \x03(\v2\x16.genpin.v1.LogPositionR\tpositions\"\xec\x01\n" +
@@ -2205,9 +2288,10 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x0fended_backfills\x18\x03 \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x12*\n" +
 	"\x11ended_name_hashes\x18\x04 \x03(\x06R\x0fendedNameHashes\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication2\x96\x04\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication2\xf0\x04\n" +
 	"\x11OutboxPeerService\x12>\n" +
-	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12:\n" +
+	"\bSyncCuts\x12\x1a.genpin.v1.SyncCutsRequest\x1a\x12.genpin.v1.CutList(\x010\x01\x12X\n" +
+	"\x0fDiscardProgress\x12!.genpin.v1.DiscardProgressRequest\x1a\".genpin.v1.DiscardProgressResponse\x12:\n" +
 	"\bReadCuts\x12\x1a.genpin.v1.ReadCutsRequest\x1a\x12.genpin.v1.CutList\x12I\n" +
 	"\n" +
 	"ProbeNodes\x12\x1c.genpin.v1.ProbeNodesRequest\x1a\x1d.genpin.v1.ProbeNodesResponse\x12I\n" +
@@ -2230,7 +2314,7 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_outbox_peer_proto_goTypes = []any{
 	(*ClaimEpochRequest)(nil),       // 0: genpin.v1.ClaimEpochRequest
 	(*ClaimEpochResponse)(nil),      // 1: genpin.v1.ClaimEpochResponse
@@ -2244,90 +2328,94 @@ var file_outbox_peer_proto_goTypes = []any{
 	(*ProbeNodesRequest)(nil),       // 9: genpin.v1.ProbeNodesRequest
 	(*ProbeNodesResponse)(nil),      // 10: genpin.v1.ProbeNodesResponse
 	(*SyncCutsRequest)(nil),         // 11: genpin.v1.SyncCutsRequest
-	(*PartitionProgress)(nil),       // 12: genpin.v1.PartitionProgress
-	(*LogPosition)(nil),             // 13: genpin.v1.LogPosition
-	(*ReadCutsRequest)(nil),         // 14: genpin.v1.ReadCutsRequest
-	(*CutList)(nil),                 // 15: genpin.v1.CutList
-	(*Cut)(nil),                     // 16: genpin.v1.Cut
-	(*PartitionSource)(nil),         // 17: genpin.v1.PartitionSource
-	(*PartialEntry)(nil),            // 18: genpin.v1.PartialEntry
-	(*BackfillRecord)(nil),          // 19: genpin.v1.BackfillRecord
-	(*EntryHeader)(nil),             // 20: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),         // 21: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),              // 22: genpin.v1.StagedPart
-	(*StreamRecord)(nil),            // 23: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),       // 24: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),            // 25: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),          // 26: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),       // 27: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                   // 28: genpin.v1.Store
-	(*v1.SourceProgress)(nil),       // 29: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),               // 30: genpin.v1.Schema
-	(*v1.Epoch)(nil),                // 31: genpin.v1.Epoch
-	(*v1.Error)(nil),                // 32: genpin.v1.Error
-	(*v1.BackfillState)(nil),        // 33: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),           // 34: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),           // 35: genpin.v1.BackfillPhase
-	(*durationpb.Duration)(nil),     // 36: google.protobuf.Duration
-	(*v1.WriteSet)(nil),             // 37: genpin.v1.WriteSet
+	(*DiscardProgressRequest)(nil),  // 12: genpin.v1.DiscardProgressRequest
+	(*DiscardProgressResponse)(nil), // 13: genpin.v1.DiscardProgressResponse
+	(*PartitionProgress)(nil),       // 14: genpin.v1.PartitionProgress
+	(*LogPosition)(nil),             // 15: genpin.v1.LogPosition
+	(*ReadCutsRequest)(nil),         // 16: genpin.v1.ReadCutsRequest
+	(*CutList)(nil),                 // 17: genpin.v1.CutList
+	(*Cut)(nil),                     // 18: genpin.v1.Cut
+	(*PartitionSource)(nil),         // 19: genpin.v1.PartitionSource
+	(*PartialEntry)(nil),            // 20: genpin.v1.PartialEntry
+	(*BackfillRecord)(nil),          // 21: genpin.v1.BackfillRecord
+	(*EntryHeader)(nil),             // 22: genpin.v1.EntryHeader
+	(*RestoredStreams)(nil),         // 23: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),              // 24: genpin.v1.StagedPart
+	(*StreamRecord)(nil),            // 25: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),       // 26: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),            // 27: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),          // 28: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),       // 29: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                   // 30: genpin.v1.Store
+	(*v1.SourceProgress)(nil),       // 31: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),               // 32: genpin.v1.Schema
+	(*v1.Epoch)(nil),                // 33: genpin.v1.Epoch
+	(*v1.Error)(nil),                // 34: genpin.v1.Error
+	(*v1.BackfillState)(nil),        // 35: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),           // 36: genpin.v1.CommitSpan
+	(v1.BackfillPhase)(0),           // 37: genpin.v1.BackfillPhase
+	(*durationpb.Duration)(nil),     // 38: google.protobuf.Duration
+	(*v1.WriteSet)(nil),             // 39: genpin.v1.WriteSet
 }
 var file_outbox_peer_proto_depIdxs = []int32{
 	6,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
-	28, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
-	12, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
-	13, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	29, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	29, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
-	16, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	30, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	31, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
-	32, // 9: genpin.v1.CutList.blocker:type_name -> genpin.v1.Error
-	19, // 10: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	28, // 11: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	30, // 12: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	33, // 13: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
-	17, // 14: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	34, // 15: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	18, // 16: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	28, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	31, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
-	29, // 19: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	29, // 20: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
-	13, // 21: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	28, // 22: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	35, // 23: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	23, // 24: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	22, // 25: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	21, // 26: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	23, // 27: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	35, // 28: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	36, // 29: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
-	37, // 30: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
-	13, // 31: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	26, // 32: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	25, // 33: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	23, // 34: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	22, // 35: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	16, // 36: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	30, // 37: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	33, // 38: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	31, // 39: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
+	30, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
+	14, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
+	15, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
+	31, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	31, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
+	18, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
+	32, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	33, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
+	34, // 9: genpin.v1.CutList.blocker:type_name -> genpin.v1.Error
+	21, // 10: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
+	30, // 11: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	32, // 12: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	35, // 13: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	19, // 14: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
+	36, // 15: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	20, // 16: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	30, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	33, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
+	31, // 19: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	31, // 20: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
+	15, // 21: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	30, // 22: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	37, // 23: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	25, // 24: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	24, // 25: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	23, // 26: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	25, // 27: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	37, // 28: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	38, // 29: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
+	39, // 30: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
+	15, // 31: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	28, // 32: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	27, // 33: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	25, // 34: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	24, // 35: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	18, // 36: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	32, // 37: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	35, // 38: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	33, // 39: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
 	11, // 40: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	14, // 41: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	9,  // 42: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	7,  // 43: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	4,  // 44: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	0,  // 45: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
-	2,  // 46: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	15, // 47: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	15, // 48: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	10, // 49: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	8,  // 50: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	5,  // 51: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	1,  // 52: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
-	3,  // 53: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	47, // [47:54] is the sub-list for method output_type
-	40, // [40:47] is the sub-list for method input_type
+	12, // 41: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
+	16, // 42: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	9,  // 43: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	7,  // 44: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	4,  // 45: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	0,  // 46: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
+	2,  // 47: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	17, // 48: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	13, // 49: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
+	17, // 50: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	10, // 51: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	8,  // 52: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	5,  // 53: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	1,  // 54: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
+	3,  // 55: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	48, // [48:56] is the sub-list for method output_type
+	40, // [40:48] is the sub-list for method input_type
 	40, // [40:40] is the sub-list for extension type_name
 	40, // [40:40] is the sub-list for extension extendee
 	0,  // [0:40] is the sub-list for field type_name
@@ -2344,7 +2432,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

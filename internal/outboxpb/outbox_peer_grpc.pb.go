@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	OutboxPeerService_SyncCuts_FullMethodName        = "/genpin.v1.OutboxPeerService/SyncCuts"
+	OutboxPeerService_DiscardProgress_FullMethodName = "/genpin.v1.OutboxPeerService/DiscardProgress"
 	OutboxPeerService_ReadCuts_FullMethodName        = "/genpin.v1.OutboxPeerService/ReadCuts"
 	OutboxPeerService_ProbeNodes_FullMethodName      = "/genpin.v1.OutboxPeerService/ProbeNodes"
 	OutboxPeerService_WaitForSet_FullMethodName      = "/genpin.v1.OutboxPeerService/WaitForSet"
@@ -37,6 +38,9 @@ const (
 type OutboxPeerServiceClient interface {
 	// SyncCuts carries partition progress to the sequencer's leader, and cuts back. Other nodes answer NOT_LEADER.
 	SyncCuts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SyncCutsRequest, CutList], error)
+	// DiscardProgress returns once no later cut can use what a set has reported so far. Only the sequencer's leader
+	// answers. It needs format version 4.
+	DiscardProgress(ctx context.Context, in *DiscardProgressRequest, opts ...grpc.CallOption) (*DiscardProgressResponse, error)
 	// ReadCuts returns consecutive cuts, at least one. Any node of set 0 answers.
 	ReadCuts(ctx context.Context, in *ReadCutsRequest, opts ...grpc.CallOption) (*CutList, error)
 	// ProbeNodes fails with OUTBOX_UNAVAILABLE unless one of the nodes answers a health check of this one.
@@ -71,6 +75,16 @@ func (c *outboxPeerServiceClient) SyncCuts(ctx context.Context, opts ...grpc.Cal
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type OutboxPeerService_SyncCutsClient = grpc.BidiStreamingClient[SyncCutsRequest, CutList]
+
+func (c *outboxPeerServiceClient) DiscardProgress(ctx context.Context, in *DiscardProgressRequest, opts ...grpc.CallOption) (*DiscardProgressResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DiscardProgressResponse)
+	err := c.cc.Invoke(ctx, OutboxPeerService_DiscardProgress_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *outboxPeerServiceClient) ReadCuts(ctx context.Context, in *ReadCutsRequest, opts ...grpc.CallOption) (*CutList, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -141,6 +155,9 @@ func (c *outboxPeerServiceClient) GetMemberOrder(ctx context.Context, in *GetMem
 type OutboxPeerServiceServer interface {
 	// SyncCuts carries partition progress to the sequencer's leader, and cuts back. Other nodes answer NOT_LEADER.
 	SyncCuts(grpc.BidiStreamingServer[SyncCutsRequest, CutList]) error
+	// DiscardProgress returns once no later cut can use what a set has reported so far. Only the sequencer's leader
+	// answers. It needs format version 4.
+	DiscardProgress(context.Context, *DiscardProgressRequest) (*DiscardProgressResponse, error)
 	// ReadCuts returns consecutive cuts, at least one. Any node of set 0 answers.
 	ReadCuts(context.Context, *ReadCutsRequest) (*CutList, error)
 	// ProbeNodes fails with OUTBOX_UNAVAILABLE unless one of the nodes answers a health check of this one.
@@ -165,6 +182,9 @@ type UnimplementedOutboxPeerServiceServer struct{}
 
 func (UnimplementedOutboxPeerServiceServer) SyncCuts(grpc.BidiStreamingServer[SyncCutsRequest, CutList]) error {
 	return status.Error(codes.Unimplemented, "method SyncCuts not implemented")
+}
+func (UnimplementedOutboxPeerServiceServer) DiscardProgress(context.Context, *DiscardProgressRequest) (*DiscardProgressResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DiscardProgress not implemented")
 }
 func (UnimplementedOutboxPeerServiceServer) ReadCuts(context.Context, *ReadCutsRequest) (*CutList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadCuts not implemented")
@@ -211,6 +231,24 @@ func _OutboxPeerService_SyncCuts_Handler(srv interface{}, stream grpc.ServerStre
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type OutboxPeerService_SyncCutsServer = grpc.BidiStreamingServer[SyncCutsRequest, CutList]
+
+func _OutboxPeerService_DiscardProgress_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DiscardProgressRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(OutboxPeerServiceServer).DiscardProgress(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: OutboxPeerService_DiscardProgress_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(OutboxPeerServiceServer).DiscardProgress(ctx, req.(*DiscardProgressRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _OutboxPeerService_ReadCuts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ReadCutsRequest)
@@ -327,6 +365,10 @@ var OutboxPeerService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "genpin.v1.OutboxPeerService",
 	HandlerType: (*OutboxPeerServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "DiscardProgress",
+			Handler:    _OutboxPeerService_DiscardProgress_Handler,
+		},
 		{
 			MethodName: "ReadCuts",
 			Handler:    _OutboxPeerService_ReadCuts_Handler,

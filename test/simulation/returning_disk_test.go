@@ -51,8 +51,8 @@ func TestReplicaOfAnUndoneRollbackAnswersNoRead(t *testing.T) {
 	})
 }
 
-// The replica has had the right disk all along, while the others began an epoch on old ones. It needs the restart
-// that its log asks for, and neither a sibling nor a backup.
+// The replica has had the right disk all along, while the others began an epoch on old ones. It needs neither
+// a restart, nor a sibling, nor a backup.
 func TestReplicaServesItsKeptDataOnceTheRightDisksAreBack(t *testing.T) {
 	runRollbackTest(t, simulation.Options{}, func(r rollbackTest) {
 		old, right, response := r.writeTwoValues()
@@ -71,9 +71,6 @@ func TestReplicaServesItsKeptDataOnceTheRightDisksAreBack(t *testing.T) {
 		r.installDisks(right, nodesExceptGraph...)
 		r.Platform.Bucket.SetObjects(right.objects)
 		r.Start(nodesExceptGraph...)
-		r.waitForLog("graph-0-0", "refuses reads until it restarts")
-		r.Kill("graph-0-0")
-		r.Start("graph-0-0")
 		r.requireValue("right", newValueRequest(response.SessionToken, ""))
 		require.NotContains(r.T, r.ReadLog("graph-0-0"), "restored data")
 		r.writeValue("later")

@@ -141,7 +141,7 @@ func (s *Service) lockTermForChunk(ctx context.Context, chunk *genpinv1.Backfill
 			orderDeadline = time.Now().Add(ChunkOrderTimeout)
 			continue
 		}
-		if sequence == current.NextSequence || time.Now().After(orderDeadline) {
+		if sequence == current.NextSequence || !time.Now().Before(orderDeadline) {
 			return term, nil
 		}
 		term.Unlock()

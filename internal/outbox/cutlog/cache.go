@@ -70,6 +70,19 @@ func (c *cache) CheckBlockers() error {
 	return nil
 }
 
+// ConfirmBlockers implements Log.
+func (c *cache) ConfirmBlockers() error {
+	blocker := c.blockers.Sequencer.Load()
+	if blocker == nil || blocker.Reason != apierror.HistoryMismatch || c.config.Route.IsLocalLeader() {
+		return c.CheckBlockers()
+	}
+	if _, err := c.callSyncHead(context.Background()); apierror.GetReason(err) == apierror.HistoryMismatch {
+		return err
+	}
+	return apierror.New(apierror.OutboxUnavailable, "the sequencer has last refused %s: %s",
+		c.config.NodeName, blocker.Message)
+}
+
 // WakeWaiters implements Log.
 func (c *cache) WakeWaiters() { c.changed.Notify() }
 
@@ -140,7 +153,7 @@ func (c *cache) WaitForHead(ctx context.Context, isSatisfied func(*Head) bool) (
 		if head.Cut != nil && isSatisfied(head) {
 			return head, nil
 		}
-		if err := c.CheckBlockers(); err != nil {
+		if err := c.ConfirmBlockers(); err != nil {
 			return nil, err
 		}
 		if head.Cut != nil && time.Since(start) > headCheckTimeout {
@@ -165,7 +178,7 @@ func (c *cache) WaitForOffset(ctx context.Context, partition int, offset uint64)
 // SyncHead implements Log.
 func (c *cache) SyncHead(ctx context.Context) (*Head, error) {
 	head, err := c.readHead(ctx, true)
-	return head, cmp.Or(c.CheckBlockers(), err)
+	return head, cmp.Or(c.ConfirmBlockers(), err)
 }
 
 // SyncUncheckedHead implements Log.
@@ -208,8 +221,8 @@ func (c *cache) fetchLeaderGeneration(
 		if apierror.GetReason(err) == apierror.HistoryMismatch {
 			return 0, err
 		}
-		if blocker := c.CheckBlockers(); blocker != nil && requiresHeadCheck {
-			return 0, blocker
+		if c.CheckBlockers() != nil && requiresHeadCheck {
+			return 0, cmp.Or(c.ConfirmBlockers(), c.newUnreadableHeadError(err))
 		}
 		if wait.Sleep(ctx, router.RetryInterval) != nil {
 			return 0, c.newUnreadableHeadError(cmp.Or(headCheckError, err))

@@ -74,6 +74,9 @@ type Log interface {
 	// CheckBlockers returns HISTORY_MISMATCH while the sequencer or this set has the wrong disks, and OUTBOX_UNAVAILABLE
 	// while the head check cannot read the backup location.
 	CheckBlockers() error
+	// ConfirmBlockers is CheckBlockers for a request. A producer takes HISTORY_MISMATCH as final, so one that this node
+	// has learned from the sequencer's leader is returned only if that repeats it now, and otherwise is OUTBOX_UNAVAILABLE.
+	ConfirmBlockers() error
 }
 
 // Config is what a Log needs from its node.

@@ -31,7 +31,7 @@ const (
 var ErrHistoryTrimmed = errors.New("the outbox no longer has the next generation")
 
 // DiscardedError reports a generation that is no ancestor of the outbox's head, because one of the two was on old disks.
-// From Environment.FollowOutbox it makes the shard stop until it restarts.
+// From Environment.FollowOutbox it makes the shard stop until the right disks are back.
 type DiscardedError struct{ Generation uint64 }
 
 func (e DiscardedError) Error() string {
@@ -48,22 +48,40 @@ var errRestoreInterrupted = errors.New("the restore was interrupted")
 func (s *Shard) Run(ctx context.Context) error {
 	for {
 		err := s.loadAndFollow(ctx)
+		historyID := s.GetView().HistoryId
 		s.stopServing()
 		if ctx.Err() != nil {
 			return nil
 		}
-		if IsDiscarded(err) {
-			s.logger.Error("this replica or the outbox has run on old disks; the shard keeps its data and refuses reads until it restarts. "+
+		if discarded, isDiscarded := errors.AsType[DiscardedError](err); isDiscarded {
+			s.logger.Error("this replica or the outbox has run on old disks; the shard keeps its data and refuses reads. "+
 				"Put the right disks back, or move this replica's data away if the outbox has them", "error", err)
 			s.restoreGeneration.Store(0)
-			<-ctx.Done()
-			return nil
+			if s.waitForAncestry(ctx, historyID, discarded.Generation) != nil {
+				return nil
+			}
+			continue
 		}
 		if !errors.Is(err, storekit.ErrUnavailable) && !storekit.IsDiskFull(err) && !errors.Is(err, errRestoreInterrupted) {
 			return err
 		}
 		s.logger.Warn("reloading the data", "error", err)
 		if wait.Sleep(ctx, recoveryRetryDelay) != nil {
+			return nil
+		}
+	}
+}
+
+// waitForAncestry returns nil once a new directive shows that generation precedes the outbox's head again.
+func (s *Shard) waitForAncestry(ctx context.Context, historyID, generation uint64) error {
+	previous := s.GetDirective(historyID)
+	for {
+		if err := wait.Sleep(ctx, recoveryRetryDelay); err != nil {
+			return err
+		}
+		directive := s.GetDirective(historyID)
+		isReached := directive != previous && directive.GetVerifiedHeadGeneration() >= generation
+		if isReached && !lineage.Lineage(directive.GetLineage()).HasSkipped(generation) {
 			return nil
 		}
 	}

@@ -68,6 +68,9 @@ func (c *client) requestEpoch(ctx context.Context, stream string) (*genpinv1.Str
 
 func (p *producer) adoptState(state *genpinv1.StreamState) {
 	p.epoch, p.nextSequence = state.Epoch, state.NextSequence
+	if p.stream == capturedStream {
+		p.isCapturedStreamOpen.Store(true)
+	}
 	p.pending = slices.DeleteFunc(p.pending, func(request *genpinv1.AppendRequest) bool {
 		if request.Part != nil && !request.Part.Commit || getEndSequence(request) > state.NextSequence {
 			p.fenced = append(p.fenced, request)

@@ -80,6 +80,8 @@ type Recorder struct {
 	addedColumnCount atomic.Int64
 	// capturedSequence is the last acknowledged sequence number of capturedStream.
 	capturedSequence atomic.Uint64
+	// isCapturedStreamOpen is set once a chunk may name capturedStream.
+	isCapturedStreamOpen atomic.Bool
 
 	mutex sync.Mutex
 	// keyScans and markerScans hold the requests that read every key sent so far.

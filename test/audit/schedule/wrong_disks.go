@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/injector"
 	"github.com/bilmora/genpin/internal/wait"
@@ -138,10 +139,36 @@ func (d *domain) mountWrongDisks(ctx, load context.Context, kind string, nodes [
 }
 
 // copyOldDisks copies the disks of nodes, and waits until a later generation is published. Without that evidence nobody
-// could tell the copies from the current disks.
+// could tell the copies from the current disks. For a set outside the sequencer's, a generation is evidence only if it
+// has an entry of that set.
 func (d *domain) copyOldDisks(ctx context.Context, nodes []*cluster.Node) error {
 	if err := applyToNodes(nodes, func(name string) error { return d.Injector.CopyDisk(ctx, name) }); err != nil {
 		return err
 	}
+	if nodes[0].Role == cluster.RoleOutbox && nodes[0].Set != 0 {
+		if err := d.createEntry(ctx, nodes[0].Set); err != nil {
+			return err
+		}
+	}
 	return d.waitForPublication(ctx)
+}
+
+// createEntry returns once a cut covers a new entry of set, which opens a stream that no client uses.
+func (d *domain) createEntry(ctx context.Context, set int) error {
+	streamCount := 0
+	return wait.Poll(ctx, pollInterval, 2*d.RecoveryTimeout, func() error {
+		connection, err := d.Dialer.Dial(d.nodes[d.random.IntN(len(d.nodes))].Name)
+		if err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(ctx, adminTimeout)
+		defer cancel()
+		streamCount++
+		request := &genpinv1.OpenStreamRequest{Stream: fmt.Sprint("fault-schedule-", streamCount)}
+		state, err := genpinv1.NewAppendServiceClient(connection).OpenStream(ctx, request)
+		if err == nil && d.Config.Outbox.GetPartitionSet(int(state.Partition)) != set {
+			err = fmt.Errorf("stream %q is in partition %d, expected one of set %d", state.Stream, state.Partition, set)
+		}
+		return err
+	})
 }
