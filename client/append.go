@@ -2,10 +2,12 @@ package client
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/grpc"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 // Append saves events as one transaction outside any stream. It is sent once, because a repetition
@@ -15,11 +17,7 @@ func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpin
 	if err != nil {
 		return nil, err
 	}
-	// A call that changes nothing finds a node that has a leader.
-	endpoint, err := callEndpointWithFailover(ctx, pool, func(ctx context.Context, e *endpoint) (*endpoint, error) {
-		_, err := genpinv1.NewAppendServiceClient(e.connection).GetSchema(ctx, &genpinv1.GetSchemaRequest{})
-		return e, err
-	})
+	endpoint, err := callEndpointWithFailover(ctx, pool, pool.checkLeader)
 	if err != nil {
 		return nil, err
 	}
@@ -30,6 +28,23 @@ func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpin
 		err = newOutcomeUnknown(err)
 	}
 	return receipt, err
+}
+
+// checkLeader returns e if that reaches its leader, by a call that changes nothing. A node that is cut from the leader
+// would wait for seconds, so the call gets three times as long as the last one took, or twice the last timeout.
+func (p *endpointPool) checkLeader(ctx context.Context, e *endpoint) (*endpoint, error) {
+	timeout := max(time.Duration(p.leaderCheckTimeout.Load()), minProbeTimeout)
+	startTime := time.Now()
+	attemptContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := genpinv1.NewAppendServiceClient(e.connection).GetSchema(attemptContext, &genpinv1.GetSchemaRequest{})
+	if elapsed := time.Since(startTime); err == nil {
+		p.leaderCheckTimeout.Store(int64(3 * elapsed))
+	} else if elapsed >= timeout && ctx.Err() == nil {
+		p.leaderCheckTimeout.Store(int64(min(2*timeout, failoverTimeout)))
+		return e, apierror.New(apierror.OutboxUnavailable, "%s did not reach its leader within %v", e.address, timeout)
+	}
+	return e, err
 }
 
 // GetStream returns where a stream would resume, without fencing its producer.

@@ -9,9 +9,11 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -29,7 +31,8 @@ var ErrClosed = errors.New("genpin: closed")
 
 // Options configures a Client.
 type Options struct {
-	// Gateways holds gRPC addresses (host:port). Reads are spread over those that answer in time.
+	// Gateways holds gRPC addresses (host:port). List those of every site: reads are spread over the
+	// nearest site's that answer in time.
 	Gateways []string
 	// Outbox holds the outbox nodes' gRPC addresses. If it is empty, a gateway supplies them, and the client
 	// fetches them again after a failed attempt.
@@ -41,6 +44,9 @@ type Options struct {
 	// ClusterID is the cluster's cluster_id. Servers of any other cluster refuse the client's calls. If it is empty,
 	// the client adopts that of the first server that answers.
 	ClusterID string
+	// MaxStaleness, unless it is 0, is the max_staleness of every read that has none of its own, and no lease or page
+	// token. Such reads need no round trip to another site. A read whose MaxStaleness is 0 gets the newest generation.
+	MaxStaleness time.Duration
 	// Dial, if set, opens every connection, for example through a tunnel. TLS is added on top of its result.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -75,6 +81,9 @@ func New(options Options) (*Client, error) {
 	if options.Token != "" && options.TLS == nil {
 		return nil, errors.New("genpin: Options.Token requires Options.TLS")
 	}
+	if options.MaxStaleness < 0 {
+		return nil, fmt.Errorf("genpin: Options.MaxStaleness is %v: expected at least 0", options.MaxStaleness)
+	}
 	c := &Client{options: options, identity: newClusterIdentity(options.ClusterID), endpoints: map[string]*endpoint{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	var err error
@@ -82,6 +91,7 @@ func New(options Options) (*Client, error) {
 		return nil, errors.Join(err, c.closeEndpoints())
 	}
 	c.reads = newReadMultiplexer(c.gateways.listEndpoints())
+	c.gateways.onLocation = c.reads.updateDistances
 	return c, nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/timing"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -28,6 +29,8 @@ const (
 	retryDelay      = 20 * time.Millisecond
 	// failoverTimeout is how long a call without a deadline keeps trying endpoints.
 	failoverTimeout = 30 * time.Second
+	// demotionDuration is how long a server that could not reach the others gets no first attempt.
+	demotionDuration = 5 * time.Second
 )
 
 // endpoint is one server. It is avoided from a transport failure until it answers a probe.
@@ -45,6 +48,11 @@ type endpoint struct {
 	socket atomic.Pointer[net.Conn]
 	// unrepeatableCount calls are in progress whose outcome would be unknown if socket were closed.
 	unrepeatableCount atomic.Int32
+	// refusalTime is when the server last answered a call with UNAVAILABLE. It would still answer a probe.
+	refusalTime timing.AtomicTime
+	// location is nil until the server has answered the survey, which runs while isSurveyed is set.
+	location   atomic.Pointer[location]
+	isSurveyed atomic.Bool
 }
 
 func newEndpoint(lifetime context.Context, address string, options Options, identity *clusterIdentity) (e *endpoint, err error) {
@@ -59,6 +67,12 @@ type endpointPool struct {
 	counter   atomic.Uint32
 	// discovery is nil if Options has supplied the addresses.
 	discovery *outboxDiscovery
+	// surveyWait ends with the first answer of the survey. onLocation, unless it is nil, is called after each.
+	surveyWait    context.Context
+	endSurveyWait context.CancelFunc
+	onLocation    func()
+	// leaderCheckTimeout holds the time.Duration after which Append tries another outbox node.
+	leaderCheckTimeout atomic.Int64
 }
 
 func (p *endpointPool) listEndpoints() []*endpoint { return *p.endpoints.Load() }
@@ -96,13 +110,23 @@ func (c *Client) newPool(addresses []string) (*endpointPool, error) {
 		return nil, err
 	}
 	pool := &endpointPool{}
+	pool.surveyWait, pool.endSurveyWait = context.WithCancel(c.lifetime)
 	pool.endpoints.Store(&endpoints)
 	pool.counter.Store(rand.Uint32())
 	return pool, nil
 }
 
-// pickEndpoint returns the next endpoint in turn, preferring one that is neither avoided nor excluded.
-func (p *endpointPool) pickEndpoint(excluded *endpoint) *endpoint {
+// pickEndpoint returns the endpoint for the attempt after the one on previous, which is nil for a call's first. Later
+// attempts ignore distance, because the whole nearest site may be cut off.
+func (p *endpointPool) pickEndpoint(previous *endpoint) *endpoint {
+	if previous == nil {
+		return p.pickNearestEndpoint()
+	}
+	return p.pickNextEndpoint(previous)
+}
+
+// pickNextEndpoint returns the next endpoint in turn, preferring one that is neither avoided nor excluded.
+func (p *endpointPool) pickNextEndpoint(excluded *endpoint) *endpoint {
 	endpoints := p.listEndpoints()
 	var candidate *endpoint
 	for range endpoints {
@@ -224,6 +248,8 @@ func (e *endpoint) watchCall(ctx context.Context, isStalled func() bool) (contex
 		}
 		if converted.Code == codes.Unavailable && converted.Reason == "" {
 			e.avoid()
+		} else if converted.Code == codes.Unavailable {
+			e.refusalTime.Set(time.Now())
 		}
 		if socket := e.socket.Load(); socket != nil && converted.Reason == apierror.IdentityMismatch && e.unrepeatableCount.Load() == 0 {
 			// The next connection resolves the address again.
@@ -291,6 +317,7 @@ func callEndpointWithFailover[Response any](ctx context.Context, pool *endpointP
 	var timer failoverTimer
 	var endpoint *endpoint
 	var previousErr error
+	pool.awaitSurvey(ctx)
 	for {
 		endpoint = pool.pickEndpoint(endpoint)
 		start := time.Now()

@@ -2,6 +2,7 @@ package client
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -30,8 +31,10 @@ const (
 // gatewayState is what a client has observed of one gateway.
 type gatewayState struct {
 	address string
-	// latency is a moving average of successful reads, or 0 without samples.
-	latency        time.Duration
+	// distance is by how much the round trip to its site exceeds that to the nearest site.
+	distance time.Duration
+	// latencies has a moving average of each kind of successful read, less distance, or 0 without samples.
+	latencies      [readKindCount]time.Duration
 	lastAnswerTime time.Duration
 	// isSuspect is set by a late or failed read, and cleared by an answer in time.
 	isSuspect bool
@@ -56,7 +59,10 @@ func (g *gatewayState) getRank() gatewayRank {
 	return rankInUse
 }
 
-// gatewaySet chooses the gateway of each read. See journal/client-hedging.md.
+// isResponsive reports whether the gateway may at most be late. That is no reason to go to another site.
+func (g *gatewayState) isResponsive() bool { return g.getRank() <= rankSuspect }
+
+// gatewaySet chooses the gateway of each read. See journal/client-hedging.md and journal/client-sites.md.
 type gatewaySet struct {
 	gateways []gatewayState
 	random   *rand.Rand
@@ -64,36 +70,38 @@ type gatewaySet struct {
 	lastIndex int
 }
 
-func (s *gatewaySet) recordAnswer(index int, latency, now time.Duration) {
+func (s *gatewaySet) recordAnswer(index int, kind readKind, latency, now time.Duration) {
 	gateway := &s.gateways[index]
 	gateway.lastAnswerTime = now
-	if gateway.isSuspect && latency < s.getHedgeDelay(index) {
+	if gateway.isSuspect && latency < s.getHedgeDelay(index, kind) {
 		gateway.isSuspect = false
 	}
-	if gateway.latency == 0 {
-		gateway.latency = latency
+	sample := max(latency-gateway.distance, 1)
+	mean := &gateway.latencies[kind]
+	if *mean == 0 {
+		*mean = sample
 		return
 	}
 	// The cap keeps one long walk or pause from outweighing many ordinary reads.
-	sample := min(latency, 4*gateway.latency)
-	gateway.latency += (sample - gateway.latency) / latencySampleCount
+	*mean += (min(sample, 4**mean) - *mean) / latencySampleCount
 }
 
 // getHedgeDelay returns the age at which a read on a gateway is late. The latency of another gateway that is avoided
 // does not count, because it may be outdated.
-func (s *gatewaySet) getHedgeDelay(index int) time.Duration {
-	lowest := s.gateways[index].latency
+func (s *gatewaySet) getHedgeDelay(index int, kind readKind) time.Duration {
+	lowest := s.gateways[index].latencies[kind]
 	for i := range s.gateways {
-		other := &s.gateways[i]
-		if other.latency > 0 && other.getRank() == rankInUse && (lowest == 0 || other.latency < lowest) {
-			lowest = other.latency
+		latency := s.gateways[i].latencies[kind]
+		isLower := lowest == 0 || latency < lowest
+		if latency > 0 && isLower && s.gateways[i].getRank() == rankInUse {
+			lowest = latency
 		}
 	}
-	return max(minHedgeDelay, hedgeLatencyRatio*lowest)
+	return s.gateways[index].distance + max(minHedgeDelay, hedgeLatencyRatio*lowest)
 }
 
-// pickNext takes the gateways in use in turn. If none is eligible, it returns the eligible one with the best rank up to
-// worstRank, and of those the one that answered last, or else noGateway.
+// pickNext returns the eligible gateway up to worstRank that isPreferred to the others, or noGateway. Equally near gateways
+// in use take turns.
 func (s *gatewaySet) pickNext(worstRank gatewayRank, isEligible func(index int) bool) int {
 	best := noGateway
 	for offset := range s.gateways {
@@ -102,45 +110,77 @@ func (s *gatewaySet) pickNext(worstRank gatewayRank, isEligible func(index int) 
 		if rank > worstRank || !isEligible(index) {
 			continue
 		}
-		if rank == rankInUse {
-			s.lastIndex = index
-			return index
-		}
 		if best == noGateway || s.isPreferred(index, best) {
 			best = index
 		}
+		if rank == rankInUse && s.gateways[index].distance == 0 {
+			break
+		}
+	}
+	if best != noGateway && s.gateways[best].getRank() == rankInUse {
+		s.lastIndex = best
 	}
 	return best
 }
 
+// isPreferred orders responsive gateways by distance, all by rank, and avoided ones by their last answer.
 func (s *gatewaySet) isPreferred(index, otherIndex int) bool {
 	gateway := &s.gateways[index]
 	other := &s.gateways[otherIndex]
+	if gateway.isResponsive() && other.isResponsive() && gateway.distance != other.distance {
+		return gateway.distance < other.distance
+	}
 	if gateway.getRank() != other.getRank() {
 		return gateway.getRank() < other.getRank()
 	}
-	return gateway.lastAnswerTime > other.lastAnswerTime
+	return gateway.getRank() != rankInUse && gateway.lastAnswerTime > other.lastAnswerTime
 }
 
 // pickForNewReads compares the next gateway with a random one. That may be the same one, so a gateway that is slow
 // but not late keeps a few reads that show its recovery, and none gets twice its share. See journal/scaling.md.
-func (s *gatewaySet) pickForNewReads() int {
+func (s *gatewaySet) pickForNewReads(kind readKind) int {
 	nextIndex := s.pickNext(rankDisconnected, func(int) bool { return true })
 	otherIndex := s.random.IntN(len(s.gateways))
 	other := &s.gateways[otherIndex]
-	isFaster := other.latency > 0 && slowLatencyRatio*float64(other.latency) < float64(s.gateways[nextIndex].latency)
-	if isFaster && other.getRank() == rankInUse {
+	next := &s.gateways[nextIndex]
+	isFaster := other.latencies[kind] > 0 && slowLatencyRatio*float64(other.latencies[kind]) < float64(next.latencies[kind])
+	if isFaster && other.distance == next.distance && other.getRank() == rankInUse {
 		return otherIndex
 	}
 	return nextIndex
 }
 
-// pickAvoided returns a random avoided gateway other than excluded, or noGateway.
+// hasSiteRejected reports whether so many of failedGateways are at the distance of a gateway that the last permitted
+// attempt should go to another site, and whether there is one.
+func (s *gatewaySet) hasSiteRejected(index int, failedGateways []int) bool {
+	distance := s.gateways[index].distance
+	rejectionCount := 0
+	for _, failed := range failedGateways {
+		if s.gateways[failed].distance == distance {
+			rejectionCount++
+		}
+	}
+	if rejectionCount < maxRejectionCount-1 {
+		return false
+	}
+	for otherIndex := range s.gateways {
+		other := &s.gateways[otherIndex]
+		if other.distance != distance && other.isResponsive() && !slices.Contains(failedGateways, otherIndex) {
+			return true
+		}
+	}
+	return false
+}
+
+// pickAvoided returns a random avoided gateway other than excluded, or noGateway. It skips a responsive one that is
+// farther than excluded, whose recovery would change no choice.
 func (s *gatewaySet) pickAvoided(excluded int) int {
 	picked := noGateway
 	candidateCount := 0
 	for index := range s.gateways {
-		if index == excluded || s.gateways[index].getRank() == rankInUse {
+		gateway := &s.gateways[index]
+		isStandby := gateway.isResponsive() && gateway.distance > s.gateways[excluded].distance
+		if index == excluded || gateway.getRank() == rankInUse || isStandby {
 			continue
 		}
 		candidateCount++

@@ -14,12 +14,24 @@ type attempt struct {
 	isOvertaken bool
 }
 
+// readKind separates reads whose usual latencies differ by a round trip between sites.
+type readKind int
+
+const (
+	// readLocal has a lease or a max_staleness.
+	readLocal readKind = iota
+	// readConfirmed needs a majority of the coordinators.
+	readConfirmed
+	readKindCount
+)
+
 // pendingRead is one read, from its start until no gateway owes it a result, or until its deadline.
 type pendingRead struct {
 	encodedRequest []byte
 	traceparent    string
 	timeout        time.Duration
 	callback       EncodedReadCallback
+	kind           readKind
 
 	id        uint64
 	startTime time.Duration

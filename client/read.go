@@ -36,13 +36,14 @@ type EncodedRead struct {
 // in ctx it fails after 5 seconds. The strings and bytes of the response share one allocation: clone
 // those that you keep for long.
 func (c *Client) GetContext(ctx context.Context, request *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
+	c.gateways.awaitSurvey(ctx)
 	timeout := limits.DefaultReadTimeout
 	if deadline, ok := ctx.Deadline(); ok {
 		timeout = time.Until(deadline)
 	}
 	// The caller decodes, so that the responses of one stream are decoded in parallel.
 	outcomes := make(chan readOutcome, 1)
-	read, err := newPendingRead(request, timeout, func(encodedResponse []byte, err error) {
+	read, err := newPendingRead(c.applyMaxStaleness(request), timeout, func(encodedResponse []byte, err error) {
 		outcomes <- readOutcome{bytes.Clone(encodedResponse), err}
 	})
 	if err != nil {
@@ -77,9 +78,10 @@ func (c *Client) GetContextAsync(request *genpinv1.GetContextRequest, timeout ti
 // GetEncodedContexts is GetContextAsync for callers that forward responses or parse them in place, so that
 // nothing is copied or allocated for them. The reads are independent, but go to one gateway in one message.
 func (c *Client) GetEncodedContexts(reads ...EncodedRead) {
+	c.gateways.startSurvey()
 	started := make([]*pendingRead, 0, len(reads))
 	for _, read := range reads {
-		pending, err := newPendingRead(read.Request, read.Timeout, read.Callback)
+		pending, err := newPendingRead(c.applyMaxStaleness(read.Request), read.Timeout, read.Callback)
 		if err != nil {
 			read.Callback(nil, err)
 			continue
@@ -99,7 +101,12 @@ func newPendingRead(request *genpinv1.GetContextRequest, timeout time.Duration, 
 		return nil, apierror.NewLimitExceeded("request", len(encodedRequest), limits.MaxReadRequestBytes, "bytes")
 	}
 	callback = requireAppliedPredicates(request, callback)
-	return &pendingRead{encodedRequest: encodedRequest, timeout: min(timeout, limits.MaxReadTimeout), callback: callback}, nil
+	read := &pendingRead{encodedRequest: encodedRequest, timeout: min(timeout, limits.MaxReadTimeout), callback: callback}
+	read.kind = readConfirmed
+	if request.GetMaxStaleness() != nil || isPinned(request) {
+		read.kind = readLocal
+	}
+	return read, nil
 }
 
 // readOutcome owns its encodedResponse.

@@ -110,6 +110,15 @@ func (m *readMultiplexer) startReads(reads ...*pendingRead) {
 	})
 }
 
+// updateDistances gives the router what the survey has measured.
+func (m *readMultiplexer) updateDistances() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for index, distance := range listDistances(m.gateways) {
+		m.router.gateways[index].distance = distance
+	}
+}
+
 func (m *readMultiplexer) abandonRead(read *pendingRead) *Error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

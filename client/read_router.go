@@ -74,7 +74,10 @@ func newReadRouter(addresses []string, transport readTransport, random *rand.Ran
 
 // startReads sends reads to one gateway.
 func (r *readRouter) startReads(reads []*pendingRead, now time.Duration) {
-	preferred := r.pickForNewReads()
+	if len(reads) == 0 {
+		return
+	}
+	preferred := r.pickForNewReads(reads[0].kind)
 	for _, read := range reads {
 		read.startTime = now
 		if len(r.reads) >= maxPendingReadsPerGateway*len(r.gateways) {
@@ -89,7 +92,7 @@ func (r *readRouter) startReads(reads []*pendingRead, now time.Duration) {
 		r.lastID++
 		read.id = r.lastID
 		read.attempts = read.firstAttempt[:0]
-		read.wakeTime = min(r.getHedgeTime(gateway, now), read.getDeadline())
+		read.wakeTime = min(r.getHedgeTime(gateway, read, now), read.getDeadline())
 		r.reads[read.id] = read
 		heap.Push(&r.wakeQueue, read)
 		r.sendAttempt(read, attempt{gateway: gateway, sendTime: now})
@@ -109,11 +112,11 @@ func (r *readRouter) applyThrottles(preferred int, now time.Duration) int {
 	return noGateway
 }
 
-func (r *readRouter) getHedgeTime(gateway int, now time.Duration) time.Duration {
+func (r *readRouter) getHedgeTime(gateway int, read *pendingRead, now time.Duration) time.Duration {
 	if len(r.gateways) == 1 {
 		return never
 	}
-	return now + r.getHedgeDelay(gateway)
+	return now + r.getHedgeDelay(gateway, read.kind)
 }
 
 func (r *readRouter) maybeSendProbe(read *pendingRead, excluded int, now time.Duration) {
@@ -215,7 +218,7 @@ func (r *readRouter) handleResult(read *pendingRead, gateway int, result readRes
 }
 
 func (r *readRouter) handleAnswer(read *pendingRead, ended attempt, encodedResponse []byte, now time.Duration) {
-	r.recordAnswer(ended.gateway, now-ended.sendTime, now)
+	r.recordAnswer(ended.gateway, read.kind, now-ended.sendTime, now)
 	if read.isDone {
 		return
 	}
@@ -223,7 +226,8 @@ func (r *readRouter) handleAnswer(read *pendingRead, ended attempt, encodedRespo
 	r.urgentTokens = min(r.urgentTokens+tokensPerAnswer, maxTokens)
 	for i := range read.attempts {
 		other := &read.attempts[i]
-		if other.sendTime <= ended.sendTime {
+		extraDistance := max(r.gateways[other.gateway].distance-r.gateways[ended.gateway].distance, 0)
+		if other.sendTime+extraDistance <= ended.sendTime {
 			other.isOvertaken = true
 			r.gateways[other.gateway].overtakenCount++
 		}
@@ -299,13 +303,14 @@ func takeToken(tokens *float64) bool {
 func (r *readRouter) retryRead(read *pendingRead, worstRank gatewayRank, now time.Duration) bool {
 	gateway := r.pickNext(worstRank, func(index int) bool {
 		wouldRefuse := worstRank == rankSuspect && r.gateways[index].throttle.isOverloaded(now)
-		return !wouldRefuse && !slices.Contains(read.failedGateways, index)
+		hasFailed := slices.Contains(read.failedGateways, index) || r.hasSiteRejected(index, read.failedGateways)
+		return !wouldRefuse && !hasFailed
 	})
 	if gateway == noGateway {
 		return false
 	}
 	r.sendAttempt(read, attempt{gateway: gateway, sendTime: now})
-	r.setWakeTime(read, r.getHedgeTime(gateway, now))
+	r.setWakeTime(read, r.getHedgeTime(gateway, read, now))
 	return true
 }
 
@@ -327,7 +332,9 @@ func (r *readRouter) hedgeRead(read *pendingRead, now time.Duration) {
 		return
 	}
 	gateway := r.pickNext(worstRank, func(index int) bool {
-		return read.findAttempt(index) < 0 && (isUrgent || !r.gateways[index].throttle.isOverloaded(now))
+		// A copy crosses to another site only once the read has waited for as long as that takes.
+		mayBeFaster := r.gateways[index].distance <= age && !r.gateways[index].throttle.isOverloaded(now)
+		return read.findAttempt(index) < 0 && (isUrgent || mayBeFaster)
 	})
 	if gateway != noGateway {
 		*tokens--

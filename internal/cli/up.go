@@ -27,7 +27,7 @@ const restartDelay = time.Second
 
 type upFlags struct {
 	directory             string
-	port                  int
+	port, siteCount       int
 	isDemo, isInitialLoad bool
 }
 
@@ -39,6 +39,7 @@ type upResult struct {
 	GatewayHTTPAddresses []string       `json:"gateway_http_addresses"`
 	OutboxHTTPAddresses  []string       `json:"outbox_http_addresses"`
 	ProcessIDs           map[string]int `json:"process_ids"`
+	Sites                []upSite       `json:"sites,omitempty"`
 	DemoRequest          *jsonMessage   `json:"demo_request,omitempty"`
 	DemoResponse         *jsonMessage   `json:"demo_response,omitempty"`
 }
@@ -50,7 +51,7 @@ func newUpCommand() *cobra.Command {
 		Short: "Run a whole cluster on this machine until Ctrl-C",
 		Long: `Run every node as its own process on loopback, and restart any that crashes.
 The directory keeps the cluster file, the data and the logs; delete it to create a new cluster.`,
-		Example: "  genpin up --demo",
+		Example: "  genpin up --demo\n  genpin up --demo --sites 3",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := runUp(command, options); command.Context().Err() == nil {
@@ -64,6 +65,7 @@ The directory keeps the cluster file, the data and the logs; delete it to create
 	flags.StringVar(&options.directory, "directory", ".genpin", "where the cluster file, the data and the logs are kept")
 	flags.IntVar(&options.port, "port", defaultPort, fmt.Sprintf("gRPC port of the first gateway; its HTTP port is %d higher; 0 picks free ports", httpPortOffset))
 	flags.BoolVar(&options.isInitialLoad, "initial-load", false, "create the cluster closed: load it at full speed, then run \"genpin open\"")
+	flags.IntVar(&options.siteCount, "sites", 0, "create the cluster with this many sites, and emulate the distances between them")
 	command.MarkFlagsMutuallyExclusive("demo", "initial-load")
 	return command
 }
@@ -139,7 +141,7 @@ func (l *localCluster) describe() upResult {
 	config := l.processes.Config
 	result := upResult{
 		ClusterID: config.ClusterID, ConfigPath: l.processes.GetConfigPath(),
-		GatewayAddresses: cluster.ListAddresses(config.Gateways), ProcessIDs: map[string]int{},
+		GatewayAddresses: cluster.ListAddresses(config.Gateways), ProcessIDs: map[string]int{}, Sites: describeSites(config),
 	}
 	for _, spec := range config.ListNodes() {
 		result.ProcessIDs[spec.Name] = l.processes.GetPID(spec.Name)
@@ -200,5 +202,6 @@ func (l *localCluster) printDemo(request *genpinv1.GetContextRequest, response *
 func writeUpResult(writer io.Writer, result upResult) {
 	fmt.Fprintf(writer, "gateways (gRPC)\t%s\ngateways (HTTP)\t%s\noutbox (HTTP)\t%s\ncluster file\t%s\n",
 		strings.Join(result.GatewayAddresses, " "), strings.Join(result.GatewayHTTPAddresses, " "), strings.Join(result.OutboxHTTPAddresses, " "), result.ConfigPath)
+	writeUpSites(writer, result)
 	fmt.Fprintf(writer, "\n%d nodes are running. Ctrl-C stops them and keeps the data.\n", len(result.ProcessIDs))
 }

@@ -23,7 +23,7 @@ func prepareLocalCluster(configPath string, options upFlags, isPortSet bool) (*c
 	config, err := cluster.Load(configPath)
 	isNew := errors.Is(err, fs.ErrNotExist)
 	if isNew {
-		if config, err = cluster.NewLoopback(cluster.DefaultShape, filepath.Join(options.directory, "data")); err == nil {
+		if config, err = newLocalConfig(options.siteCount, filepath.Join(options.directory, "data")); err == nil {
 			config.InitialLoad = options.isInitialLoad
 		}
 	}
@@ -32,6 +32,9 @@ func prepareLocalCluster(configPath string, options upFlags, isPortSet bool) (*c
 	}
 	if options.isInitialLoad && !config.InitialLoad {
 		return nil, fmt.Errorf("--initial-load applies only to a new cluster, but %s exists", configPath)
+	}
+	if siteCount := len(config.ListSites()); options.siteCount != 0 && options.siteCount != siteCount {
+		return nil, fmt.Errorf("--sites %d applies only to a new cluster, but %s exists with %d sites", options.siteCount, configPath, siteCount)
 	}
 	if len(config.Gateways) == 0 || slices.ContainsFunc(config.ListNodes(), func(node *cluster.Node) bool { return !cluster.IsLoopback(node.Address) }) {
 		return nil, fmt.Errorf("%s must have a gateway, and only loopback addresses", configPath)

@@ -57,6 +57,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 		unsent:      unsent,
 		largeWork:   large.largeWork,
 		config:      n.Config,
+		site:        n.Spec.Site,
 		driver:      &driver{clock: clock, index: mainLoop, overflow: large},
 		factory:     read.NewFactory(n.Config, schemas),
 		schemas:     schemas,

@@ -30,6 +30,7 @@ const (
 type readService struct {
 	genpinv1.UnimplementedReadServiceServer
 	config      *cluster.Config
+	site        string
 	driver      *driver
 	factory     *read.Factory
 	callers     unaryCallers
@@ -200,5 +201,5 @@ func (s *readService) readGeneration(ctx context.Context, minGeneration uint64) 
 }
 
 func (s *readService) GetEndpoints(context.Context, *genpinv1.GetEndpointsRequest) (*genpinv1.Endpoints, error) {
-	return node.NewEndpoints(s.config), nil
+	return node.NewEndpoints(s.config, s.site), nil
 }

@@ -1939,8 +1939,10 @@ type Endpoints struct {
 	ClusterId        string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	GatewayAddresses []string               `protobuf:"bytes,2,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
 	OutboxAddresses  []string               `protobuf:"bytes,3,rep,name=outbox_addresses,json=outboxAddresses,proto3" json:"outbox_addresses,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The site of the node that answers, if it has one. Clients prefer the site with the shortest round trip.
+	Site          string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Endpoints) Reset() {
@@ -1992,6 +1994,13 @@ func (x *Endpoints) GetOutboxAddresses() []string {
 		return x.OutboxAddresses
 	}
 	return nil
+}
+
+func (x *Endpoints) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 var File_genpin_v1_read_proto protoreflect.FileDescriptor
@@ -2147,12 +2156,13 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\"\x15\n" +
-	"\x13GetEndpointsRequest\"\x82\x01\n" +
+	"\x13GetEndpointsRequest\"\x96\x01\n" +
 	"\tEndpoints\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
 	"\x11gateway_addresses\x18\x02 \x03(\tR\x10gatewayAddresses\x12)\n" +
-	"\x10outbox_addresses\x18\x03 \x03(\tR\x0foutboxAddresses*\xad\x01\n" +
+	"\x10outbox_addresses\x18\x03 \x03(\tR\x0foutboxAddresses\x12\x12\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site*\xad\x01\n" +
 	"\bOperator\x12\x18\n" +
 	"\x14OPERATOR_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATOR_EQUAL\x10\x01\x12\x16\n" +

@@ -32,6 +32,8 @@ class Call:
         self.method = method
         self.request = request
         self.preferred = preferred
+        self.is_local = False
+        """Whether this is a read with a lease or a max_staleness."""
         self.outcome: bytes | GenpinError | None = None
         """The encoded response or the error, once the call has ended."""
         self.on_end: Callable[[], object] | None = None
@@ -63,7 +65,9 @@ class Call:
         if endpoint is not None:
             self.attempt_count += 1
             self._awaited.append(endpoint)
-            late_seconds = self.pool.get_late_seconds(now) if len(self.pool.endpoints) > 1 else math.inf
+            late_seconds = math.inf
+            if len(self.pool.endpoints) > 1:
+                late_seconds = self.pool.get_late_seconds(now, endpoint.distance, self.is_local)
             self.wake_time = min(now + max(late_seconds, now - self._start_time), self.deadline)
         return endpoint
 
@@ -106,11 +110,19 @@ class Call:
             endpoint.avoid(now)
         if self._awaited:
             return None
-        other = self.pool.pick_endpoint(now, self._failed) if may_retry else None
+        other = self._pick_after_rejection(now) if may_retry else None
         if other is None or (is_shed and other.avoided_until > now):
             self.outcome = self._last_error
             return None
         return self._add_attempt(other, now)
+
+    def _pick_after_rejection(self, now: float) -> Endpoint | None:
+        """The last attempt goes to another site if there is one, because a whole site may be cut off."""
+        other = None
+        if self._rejection_count == _MAX_REJECTION_COUNT - 1:
+            distances = {endpoint.distance for endpoint in self._failed}
+            other = self.pool.pick_endpoint(now, [item for item in self.pool.endpoints if item.distance in distances])
+        return other or self.pool.pick_endpoint(now, self._failed)
 
     def handle_time(self, now: float) -> Endpoint | None:
         """Fail, hedge or retry the call. now must be at least wake_time."""
@@ -131,6 +143,8 @@ class Call:
         )
         is_stalled = all(now - endpoint.last_answer_time >= age / 2 for endpoint in self._awaited)
         is_urgent = age >= (self.deadline - self._start_time) * _URGENT_TIMEOUT_SHARE
+        if other is not None and other.distance > age and not is_urgent:
+            return None  # a copy crosses to another site only once the call has waited for as long as that takes
         budget = self.pool.urgent_budget if is_urgent else self.pool.budget
         if other is not None and ((age >= _STALL_SECONDS and is_stalled) or budget.take_token()):
             return self._add_attempt(other, now)

@@ -2,6 +2,8 @@
 
 import socket
 import ssl
+import time
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -32,6 +34,19 @@ def split_address(address: str) -> tuple[str, int]:
     return host.strip("[]"), int(port)
 
 
+def _receive_response(stream: socket.socket, reader: FrameReader) -> bytes:
+    """Return the response of the one call that is in progress on stream."""
+    while data := stream.recv(RECEIVE_BYTES):
+        for kind, content in reader.add_bytes(data):
+            if kind == KIND_END:
+                raise convert_status(content)
+            result = direct_pb2.CallResultBatch.FromString(content).results[0]
+            if result.HasField("error"):
+                raise convert_error(result.error)
+            return result.response
+    raise ConnectionError("the server closed the connection")
+
+
 class Dialer:
     """The credentials and the cluster of one client."""
 
@@ -52,24 +67,21 @@ class Dialer:
     def open_stream(self, address: str, method: str) -> socket.socket:
         """Return a socket that carries the message frames of method. Raises OSError or GenpinError."""
         if _CLUSTER_ID_HEADER not in self._headers:
-            self._headers.setdefault(_CLUSTER_ID_HEADER, self._fetch_cluster_id(address))
+            [(response, _)] = self.fetch_endpoints(address, 1)
+            self._headers.setdefault(_CLUSTER_ID_HEADER, response.cluster_id)
         return self._connect_stream(address, method)
 
-    def _fetch_cluster_id(self, address: str) -> str:
-        batch = direct_pb2.CallBatch(calls=[direct_pb2.Call(id=1, request=b"")])
+    def fetch_endpoints(self, address: str, call_count: int) -> Iterator[tuple[read_pb2.Endpoints, float]]:
+        """Call GetEndpoints repeatedly on one stream, and yield each response with its round trip in seconds."""
         reader = FrameReader()
         with self._connect_stream(address, ENDPOINTS_METHOD) as stream:
             stream.settimeout(HANDSHAKE_SECONDS)
-            stream.sendall(encode_frame(KIND_MESSAGE, batch.SerializeToString()))
-            while data := stream.recv(RECEIVE_BYTES):
-                for kind, content in reader.add_bytes(data):
-                    if kind == KIND_END:
-                        raise convert_status(content)
-                    result = direct_pb2.CallResultBatch.FromString(content).results[0]
-                    if result.HasField("error"):
-                        raise convert_error(result.error)
-                    return read_pb2.Endpoints.FromString(result.response).cluster_id
-        raise ConnectionError("the server closed the connection")
+            for call_id in range(1, call_count + 1):
+                batch = direct_pb2.CallBatch(calls=[direct_pb2.Call(id=call_id, request=b"")])
+                start_time = time.monotonic()
+                stream.sendall(encode_frame(KIND_MESSAGE, batch.SerializeToString()))
+                response = _receive_response(stream, reader)
+                yield read_pb2.Endpoints.FromString(response), time.monotonic() - start_time
 
     def _connect_stream(self, address: str, method: str) -> socket.socket:
         host, port = split_address(address)

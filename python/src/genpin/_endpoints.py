@@ -22,7 +22,13 @@ class Endpoint:
         self.address = address
         self.avoided_until = 0.0
         self.last_answer_time = 0.0
-        self.average_latency = 0.0
+        self.average_latencies = {False: 0.0, True: 0.0}
+        """Less distance, and by Call.is_local, because other reads need a round trip between sites."""
+        self.site: str | None = None
+        """None until the server has answered a survey, and "" if it has no site."""
+        self.round_trip = 0.0
+        self.distance = 0.0
+        """By how much the round trip to its site exceeds that to the nearest site."""
         self.is_bridged = False
         """Whether the last connection used gRPC."""
         self.expired_upload_count = 0
@@ -33,6 +39,10 @@ class Endpoint:
     def avoid(self, now: float) -> None:
         """Send new calls elsewhere until this server answers in time, or for a few seconds."""
         self.avoided_until = now + AVOIDANCE_SECONDS
+
+    def has_answered_while_avoided(self) -> bool:
+        """Whether an avoided server was only late. That is no reason to go to another site."""
+        return self.last_answer_time > self.avoided_until - AVOIDANCE_SECONDS
 
 
 class Budget:
@@ -65,18 +75,26 @@ class EndpointPool:
         """For the hedges that prevent a timeout, which those that save milliseconds would leave without a token."""
         self._call_count_since_probe = 0
         self._next_probe_time = 0.0
+        self.next_survey_time = 0.0
+        self.survey_interval = 0.0
 
     def pick_endpoint(self, now: float, excluded: Collection[Endpoint] = (), preferred: str = "") -> Endpoint | None:
-        """Return preferred, else the next one that is not avoided, else the one that answered last."""
-        usable = [endpoint for endpoint in self.endpoints if endpoint.avoided_until <= now and endpoint not in excluded]
+        """Return preferred, else the next one of the nearest that are not avoided, else the one that answered last."""
+        candidates = [endpoint for endpoint in self.endpoints if endpoint not in excluded]
+        usable = [endpoint for endpoint in candidates if endpoint.avoided_until <= now]
         if not usable:
-            others = (endpoint for endpoint in self.endpoints if endpoint not in excluded)
-            return max(others, key=lambda endpoint: endpoint.last_answer_time, default=None)
+            return max(candidates, key=lambda endpoint: endpoint.last_answer_time, default=None)
         for endpoint in usable:
             if endpoint.address == preferred:
                 return endpoint
         self._next_index += 1
-        return usable[self._next_index % len(usable)]
+        distances = [endpoint.distance for endpoint in usable]  # a survey may change them meanwhile
+        shortest = min(distances)
+        nearest = [endpoint for endpoint, distance in zip(usable, distances, strict=True) if distance == shortest]
+        if shortest > 0:
+            late = [item for item in candidates if item.distance < shortest and item.has_answered_while_avoided()]
+            nearest = late or nearest
+        return nearest[self._next_index % len(nearest)]
 
     def pick_probe(self, now: float, excluded: Endpoint) -> Endpoint | None:
         """Return an avoided server that should get a copy of this call, to find out whether it has recovered."""
@@ -84,7 +102,11 @@ class EndpointPool:
         if self._call_count_since_probe < _CALLS_PER_PROBE or now < self._next_probe_time:
             return None
         self._call_count_since_probe = 0
-        avoided = [endpoint for endpoint in self.endpoints if endpoint.avoided_until > now and endpoint is not excluded]
+        avoided = [
+            endpoint
+            for endpoint in self.endpoints
+            if endpoint.avoided_until > now and endpoint is not excluded and endpoint.distance <= excluded.distance
+        ]
         if not avoided:
             return None
         self._next_probe_time = now + _PROBE_INTERVAL_SECONDS
@@ -92,18 +114,20 @@ class EndpointPool:
         endpoint.avoid(now)
         return endpoint
 
-    def get_late_seconds(self, now: float) -> float:
-        """Return the age at which a call is late."""
-        latencies = [endpoint.average_latency for endpoint in self.endpoints if endpoint.avoided_until <= now]
-        lowest_latency = min(latencies or [endpoint.average_latency for endpoint in self.endpoints])
-        return max(self._min_late_seconds, _LATE_FACTOR * lowest_latency)
+    def get_late_seconds(self, now: float, distance: float = 0.0, is_local: bool = False) -> float:
+        """Return the age at which a call to a server at distance is late."""
+        peers = [endpoint for endpoint in self.endpoints if endpoint.distance == distance]
+        latencies = [endpoint.average_latencies[is_local] for endpoint in peers if endpoint.avoided_until <= now]
+        lowest_latency = min(latencies or [endpoint.average_latencies[is_local] for endpoint in peers], default=0.0)
+        return distance + max(self._min_late_seconds, _LATE_FACTOR * lowest_latency)
 
-    def record_answer(self, endpoint: Endpoint, latency: float, now: float) -> None:
+    def record_answer(self, endpoint: Endpoint, latency: float, now: float, is_local: bool = False) -> None:
         """Take note of a successful attempt."""
         endpoint.last_answer_time = now
-        endpoint.average_latency += (latency - endpoint.average_latency) * _LATENCY_WEIGHT
+        sample = max(latency - endpoint.distance, 0.0)
+        endpoint.average_latencies[is_local] += (sample - endpoint.average_latencies[is_local]) * _LATENCY_WEIGHT
         self.budget.record_answer()
         self.urgent_budget.record_answer()
-        if endpoint.avoided_until > now and latency <= self.get_late_seconds(now):
+        if endpoint.avoided_until > now and latency <= self.get_late_seconds(now, endpoint.distance, is_local):
             endpoint.avoided_until = 0.0
-            endpoint.average_latency = latency
+            endpoint.average_latencies[is_local] = sample

@@ -22,13 +22,16 @@ class BaseClient:
         token: str | None = None,
         timeout: float = 5.0,
         cluster_id: str | None = None,
+        max_staleness: float | None = None,
     ):
         """Connect lazily to gateways ("host:port"). ca_file turns TLS on; timeout is in seconds per call.
 
         Only servers of cluster_id accept the calls. It defaults to that of the first gateway that answers.
+        List the gateways of every site; the client prefers the nearest. max_staleness, in seconds, applies to every
+        read that states none and has no lease. A read with max_staleness=0 then gets the newest generation.
         """
         self._dialer = Dialer(ca_file, token, cluster_id)
-        self._cluster = Cluster(gateways, timeout)
+        self._cluster = Cluster(gateways, timeout, max_staleness)
         self._fork_count = get_fork_count()
         self._reset_connections()
 

@@ -10,6 +10,7 @@ from genpin._discovery import OutboxPool
 from genpin._endpoints import Endpoint
 from genpin._errors import GenpinError, convert_error, new_closed_error, new_connection_error
 from genpin._frames import APPEND_METHOD, READ_METHOD
+from genpin._sites import maybe_start_survey
 
 # A connection that owes results gets a ping after this much silence.
 PING_DELAY_SECONDS = 0.1
@@ -102,6 +103,7 @@ class Multiplexer:
     def start_call(self, call: Call, now: float) -> None:
         """Queue the first attempt of call."""
         self._calls.add(call)
+        maybe_start_survey(self._dialer, call.pool, now)
         is_read = call.method == READ_METHOD
         if is_read and self._unflushed_links:  # reads that start together share a message
             call.preferred = self._unflushed_links[0].endpoint.address
@@ -226,7 +228,7 @@ class Multiplexer:
                 self._fail_attempt(call, link.endpoint, is_probe, error, now)
                 continue
             link.record_answer(now - send_time)
-            call.pool.record_answer(link.endpoint, now - send_time, now)
+            call.pool.record_answer(link.endpoint, now - send_time, now, call.is_local)
             if call in self._calls:
                 call.outcome = result.response
                 self._advance_call(call, None, now)

@@ -19,6 +19,7 @@ from genpin._endpoints import EndpointPool
 from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error, new_value_error
 from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._frames import ENDPOINTS_METHOD, READ_METHOD
+from genpin._queries import convert_max_staleness
 from genpin._results import Context, Receipt, decode_context
 from genpin._rows import GroupDecoder
 from genpin._tokens import SessionTokens
@@ -92,6 +93,10 @@ def _encode_request(request: Message, max_bytes: int) -> bytes:
     return encoded
 
 
+def _is_pinned(request: read_pb2.GetContextRequest) -> bool:
+    return bool(request.lease_token or request.walk.page_token)
+
+
 def run_call(call: Call, response_type: type[Response]) -> Operation[Response]:
     """Return the response of call, or raise its error."""
     yield call
@@ -104,7 +109,7 @@ def run_call(call: Call, response_type: type[Response]) -> Operation[Response]:
 class Cluster:
     """What a client knows of its cluster. A deadline is a value of time.monotonic."""
 
-    def __init__(self, gateways: str | Sequence[str], timeout: float):
+    def __init__(self, gateways: str | Sequence[str], timeout: float, max_staleness: float | None = None):
         if not gateways:
             raise ValueError("gateways is empty")
         addresses = list_strings(gateways)
@@ -113,6 +118,7 @@ class Cluster:
         self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
         self._outbox: EndpointPool | None = None
         self._timeout = convert_seconds("timeout", timeout)
+        self._max_staleness = None if max_staleness is None else convert_max_staleness(max_staleness)
         self._decoders_by_schema: dict[tuple[int, int], dict[str, GroupDecoder]] = {}
         self.failed_open_ids: dict[tuple[bytes, int], int] = {}
         """The request_id of each OpenStream that may still arrive, by encoded request and fork count."""
@@ -124,8 +130,20 @@ class Cluster:
     def _call_gateway(
         self, method: str, request: Message, response_type: type[Response], deadline: float
     ) -> Operation[Response]:
-        encoded = _encode_request(request, _MAX_GATEWAY_REQUEST_BYTES)
-        return run_call(Call(self._gateways, method, encoded, deadline), response_type)
+        call = Call(self._gateways, method, _encode_request(request, _MAX_GATEWAY_REQUEST_BYTES), deadline)
+        if isinstance(request, read_pb2.GetContextRequest):
+            call.is_local = _is_pinned(request) or request.HasField("max_staleness")
+        return run_call(call, response_type)
+
+    def _apply_max_staleness(self, request: read_pb2.GetContextRequest) -> None:
+        """Give request the client's bound, unless it has its own or a token. Its own bound of 0 lifts the client's."""
+        if not request.HasField("max_staleness"):
+            if self._max_staleness is not None and not _is_pinned(request):
+                request.max_staleness.CopyFrom(self._max_staleness)
+        elif request.max_staleness.ToNanoseconds() == 0:
+            if self._max_staleness is None:
+                raise new_value_error("max_staleness", 0, "expected a positive number, unless the client has a bound")
+            request.ClearField("max_staleness")
 
     def call_outbox(
         self, method: str, request: Message, response_type: type[Response], deadline: float
@@ -149,6 +167,7 @@ class Cluster:
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
         """Read, and fetch the schema if the response has an unknown one, or an unknown group or column."""
         deadline = deadline or self.get_deadline()
+        self._apply_max_staleness(request)
         response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
         if not response.has_applied_predicates and (
             request.walk.filters

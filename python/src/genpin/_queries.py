@@ -5,6 +5,8 @@ from dataclasses import dataclass, field
 from datetime import timedelta
 from typing import Any
 
+from google.protobuf.duration_pb2 import Duration
+
 from genpin._errors import new_value_error
 from genpin._predicates import FromWalk, Predicate, get_message
 from genpin._values import ID, convert_seconds, fill_vector, format_id, format_owner_id, list_label_values, list_strings
@@ -108,8 +110,15 @@ def build_request(
     if documents is not None:
         _fill_document_query(request.documents, documents)
     if max_staleness is not None:
-        request.max_staleness.FromTimedelta(timedelta(seconds=convert_seconds("max_staleness", max_staleness)))
+        request.max_staleness.CopyFrom(Duration() if max_staleness == 0 else convert_max_staleness(max_staleness))
     return request
+
+
+def convert_max_staleness(seconds: float) -> Duration:
+    """Return a positive number of seconds as a Duration."""
+    duration = Duration()
+    duration.FromTimedelta(timedelta(seconds=convert_seconds("max_staleness", seconds)))
+    return duration
 
 
 def _convert_key(key: Key) -> read_pb2.UniqueKey:

@@ -347,11 +347,13 @@ class GetEndpointsRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Endpoints(_message.Message):
-    __slots__ = ("cluster_id", "gateway_addresses", "outbox_addresses")
+    __slots__ = ("cluster_id", "gateway_addresses", "outbox_addresses", "site")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     GATEWAY_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
     OUTBOX_ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    SITE_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     gateway_addresses: _containers.RepeatedScalarFieldContainer[str]
     outbox_addresses: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, cluster_id: _Optional[str] = ..., gateway_addresses: _Optional[_Iterable[str]] = ..., outbox_addresses: _Optional[_Iterable[str]] = ...) -> None: ...
+    site: str
+    def __init__(self, cluster_id: _Optional[str] = ..., gateway_addresses: _Optional[_Iterable[str]] = ..., outbox_addresses: _Optional[_Iterable[str]] = ..., site: _Optional[str] = ...) -> None: ...

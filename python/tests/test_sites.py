@@ -1,0 +1,102 @@
+"""Tests of the preference for the nearest site, and of a client's max_staleness."""
+
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from conftest import run_cluster
+from faults import pause_nodes
+
+import genpin
+from genpin._call import Call
+from genpin._endpoints import Endpoint, EndpointPool
+from genpin._errors import GenpinError
+from genpin._frames import READ_METHOD
+from genpin._operations import Cluster
+from genpin._sites import update_distances
+from genpin.v1 import read_pb2
+
+ROUND_TRIPS = {"a": 0.002, "b": 0.032, "c": 0.068}
+NOW = 100.0
+
+
+def new_pool() -> EndpointPool:
+    """Return three gateways at each of the sites a, b and c."""
+    pool = EndpointPool([site + index for site in ROUND_TRIPS for index in "012"], 0.01)
+    for endpoint in pool.endpoints:
+        endpoint.site = endpoint.address[0]
+        endpoint.round_trip = ROUND_TRIPS[endpoint.site] * (1 + int(endpoint.address[1]))
+    update_distances(pool.endpoints)
+    return pool
+
+
+def pick_sites(pool: EndpointPool) -> set[str | None]:
+    return {endpoint.site for _ in range(9) if (endpoint := pool.pick_endpoint(NOW))}
+
+
+def test_distances_are_those_of_sites() -> None:
+    endpoints = [*new_pool().endpoints, Endpoint("unknown")]
+    update_distances(endpoints)
+    assert [endpoint.distance for endpoint in endpoints] == pytest.approx([0] * 3 + [0.03] * 3 + [0.066] * 3 + [0.1])
+
+
+def test_calls_leave_the_nearest_site_only_while_it_does_not_answer() -> None:
+    pool = new_pool()
+    assert pick_sites(pool) == {"a"}
+    for endpoint in pool.endpoints[:3]:
+        endpoint.avoid(NOW - 1)
+    assert pick_sites(pool) == {"b"}
+    pool.record_answer(pool.endpoints[0], 0.5, NOW)
+    assert pick_sites(pool) == {"a"}
+
+
+def test_last_attempt_after_rejections_goes_to_the_next_site() -> None:
+    call = Call(new_pool(), READ_METHOD, b"", NOW + 5)
+    endpoint = call.start(NOW)
+    sites = []
+    while endpoint is not None:
+        sites.append(endpoint.site)
+        endpoint = call.handle_error(endpoint, GenpinError("old", "FAILED_PRECONDITION", "STALENESS_EXCEEDED"), NOW)
+    assert sites == ["a", "a", "b"]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_seconds"),
+    [
+        ({}, 2),
+        ({"max_staleness": {"seconds": 7}}, 7),
+        ({"max_staleness": {}}, None),
+        ({"lease_token": "lease"}, None),
+        ({"walk": {"page_token": "page"}}, None),
+    ],
+)
+def test_client_max_staleness_applies_to_unpinned_reads(fields: dict[str, Any], expected_seconds: int | None) -> None:
+    call = next(Cluster("gateway:7400", 30, max_staleness=2).read_context(read_pb2.GetContextRequest(**fields)))
+    assert isinstance(call, Call)
+    sent = read_pb2.GetContextRequest.FromString(call.request)
+    assert (sent.max_staleness.seconds if sent.HasField("max_staleness") else None) == expected_seconds
+
+
+@pytest.fixture
+def sites(binary: Path, tmp_path: Path) -> Iterator[dict[str, Any]]:
+    with run_cluster(binary, tmp_path, "--demo", "--sites", "3") as description:
+        yield description
+
+
+def test_client_locates_the_gateways_and_keeps_its_tokens_at_another_site(sites: dict[str, Any]) -> None:
+    walk = genpin.Walk("a")
+    with genpin.Client(sites["gateway_addresses"], timeout=30, max_staleness=60) as client:
+        session = client.session()
+        snapshot = session.snapshot()
+        pinned = snapshot.get_context(walk=walk, max_staleness=0).generation
+        endpoints = client._cluster._gateways.endpoints
+        deadline = time.monotonic() + 30
+        while [endpoint.site for endpoint in endpoints] != ["site-0", "site-1", "site-2"]:
+            assert time.monotonic() < deadline
+            client.get_context(walk=walk)
+        for paused in ("gateway-0", "gateway-1", "gateway-2"):
+            with pause_nodes(sites, paused):
+                assert snapshot.get_context(walk=walk).generation == pinned
+                assert session.get_context(walk=walk).generation >= pinned
