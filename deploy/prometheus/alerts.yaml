@@ -59,6 +59,17 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "Read p99 is {{ $value }} s"}
+      - alert: GenpinSiteLossNotSurvivable
+        # A gateway that is cut off sees no other site, so the most confident one decides.
+        expr: max by (site) (genpin_site_is_loss_survivable) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The cluster would stop without site {{ $labels.site }}; `genpin status` says why"}
+      - alert: GenpinSiteLagging
+        expr: min by (site) (genpin_site_lag_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: "Site {{ $labels.site }} is {{ $value }} s behind, so its reads go to other sites or fail"}
       - alert: GenpinHistoryNearBudget
         expr: genpin_store_history_bytes > 0.8 * genpin_store_history_budget_bytes
         for: 1m

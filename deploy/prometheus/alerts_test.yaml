@@ -155,3 +155,22 @@ tests:
           - exp_labels: {severity: warning, store: graph}
             exp_annotations: {summary: "The graph store has 3 invalid items; `genpin invalid` lists their rows"}
       - {eval_time: 4m, alertname: GenpinInvalidItems}
+  # The gateway of a site that is cut off has no say.
+  - interval: 1m
+    input_series:
+      - {series: 'genpin_site_is_loss_survivable{instance="gateway-0", site="west"}', values: 0x7}
+      - {series: 'genpin_site_is_loss_survivable{instance="gateway-0", site="east"}', values: 1x7}
+      - {series: 'genpin_site_is_loss_survivable{instance="gateway-1", site="east"}', values: 0x7}
+      - {series: 'genpin_site_lag_seconds{instance="gateway-0", site="west"}', values: 0x7}
+      - {series: 'genpin_site_lag_seconds{instance="gateway-0", site="east"}', values: 0+60x7}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: GenpinSiteLossNotSurvivable
+        exp_alerts:
+          - exp_labels: {severity: warning, site: west}
+            exp_annotations: {summary: "The cluster would stop without site west; `genpin status` says why"}
+      - eval_time: 3m
+        alertname: GenpinSiteLagging
+        exp_alerts:
+          - exp_labels: {severity: warning, site: east}
+            exp_annotations: {summary: "Site east is 180 s behind, so its reads go to other sites or fail"}

@@ -89,6 +89,7 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 		unreachableRows = append(unreachableRows, name+"\t"+status.UnreachableNodes[name])
 	}
 	writeTable(writer, "UNREACHABLE NODE\tERROR", unreachableRows)
+	writeTable(writer, siteTableHeader, formatSites(status.Sites))
 	writeTable(writer, "NODES\tMEMBERS\tSURVIVES\tREDUCED BECAUSE", formatRedundancy(status.Redundancy))
 	writeTable(writer, "GROUP\tLEADER\tTERM\tLAST PROGRESS\tMEMBERS", formatGroups(status))
 	writeTable(writer, "HOST\tSTORE\tSHARDS\tSIZE\tOPERATIONS/S", formatHosts(leader.GetHosts()))

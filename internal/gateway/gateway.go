@@ -105,7 +105,8 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	}
 	defer reads.driver.stop()
 
-	admin := &adminService{node: n, reads: reads}
+	admin := siteStatusService{&adminService{node: n, reads: reads}}
+	n.Metrics.MustRegister(&siteCollector{lifetime: ctx, admin: admin})
 	n.GRPC.RegisterService(reads.describeService(), reads)
 	genpinv1.RegisterAdminServiceServer(n.GRPC, admin)
 	if err := errors.Join(

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 
@@ -10,7 +11,29 @@ import (
 )
 
 // listRedundancy says for the coordinators and for each outbox set how many more of its nodes may fail.
-func listRedundancy(members membership.Cluster, status *genpinv1.ClusterStatus) []*genpinv1.Redundancy {
+func listRedundancy(members membership.Cluster, status *genpinv1.ClusterStatus) (list []*genpinv1.Redundancy) {
+	groupsByNode := indexGroupsByNode(status)
+	for name, view := range listViews(members) {
+		list = append(list, computeRedundancy(name, view, groupsByNode))
+	}
+	return list
+}
+
+// listViews yields the coordinators and each outbox set, with the names that status gives them.
+func listViews(members membership.Cluster) iter.Seq2[string, membership.View] {
+	return func(yield func(string, membership.View) bool) {
+		if !yield("coordinators", members.Coordinators) {
+			return
+		}
+		for index, set := range members.OutboxSets {
+			if !yield(fmt.Sprint("outbox set ", index), set) {
+				return
+			}
+		}
+	}
+}
+
+func indexGroupsByNode(status *genpinv1.ClusterStatus) map[string][]*genpinv1.GroupStatus {
 	groupsByNode := map[string][]*genpinv1.GroupStatus{}
 	for _, coordinator := range status.Coordinators {
 		if coordinator.Group != nil {
@@ -20,20 +43,17 @@ func listRedundancy(members membership.Cluster, status *genpinv1.ClusterStatus) 
 	for _, outbox := range status.OutboxNodes {
 		groupsByNode[outbox.Node] = outbox.Groups
 	}
-	list := []*genpinv1.Redundancy{computeRedundancy("coordinators", members.Coordinators, groupsByNode)}
-	for index, set := range members.OutboxSets {
-		list = append(list, computeRedundancy(fmt.Sprint("outbox set ", index), set, groupsByNode))
-	}
-	return list
+	return groupsByNode
 }
 
-// computeRedundancy counts a node only if it votes in all groups of view and their leaders hear it. A node that is
+// findGroupDefects counts a node only if it votes in all groups of view and their leaders hear it. A node that is
 // missing from groupsByNode did not answer.
-func computeRedundancy(name string, view membership.View, groupsByNode map[string][]*genpinv1.GroupStatus) *genpinv1.Redundancy {
-	// absences says why a node does not count. A node's own report replaces that of a leader.
-	absences := map[string]string{}
-	// hazards are conditions under which one failure can stop a group, however many nodes vote.
-	var hazards []string
+//
+// absences says why a node does not count; its own report replaces that of a leader. hazards are the sorted conditions
+// under which one failure can stop a group, however many nodes vote.
+func findGroupDefects(view membership.View, groupsByNode map[string][]*genpinv1.GroupStatus,
+) (absences map[string]string, hazards []string) {
+	absences = map[string]string{}
 	// leaders has nil for a group without one.
 	leaders := map[string]*genpinv1.GroupStatus{}
 	for _, node := range view.ListNames() {
@@ -64,6 +84,12 @@ func computeRedundancy(name string, view membership.View, groupsByNode map[strin
 			}
 		}
 	}
+	slices.Sort(hazards)
+	return absences, slices.Compact(hazards)
+}
+
+func computeRedundancy(name string, view membership.View, groupsByNode map[string][]*genpinv1.GroupStatus) *genpinv1.Redundancy {
+	absences, hazards := findGroupDefects(view, groupsByNode)
 	memberCount := view.CountMembers()
 	redundancy := &genpinv1.Redundancy{Name: name, MemberCount: uint32(memberCount)}
 	if len(hazards) == 0 {
@@ -72,7 +98,6 @@ func computeRedundancy(name string, view membership.View, groupsByNode map[strin
 	for _, node := range slices.Sorted(maps.Keys(absences)) {
 		redundancy.Causes = append(redundancy.Causes, node+" "+absences[node])
 	}
-	slices.Sort(hazards)
-	redundancy.Causes = append(redundancy.Causes, slices.Compact(hazards)...)
+	redundancy.Causes = append(redundancy.Causes, hazards...)
 	return redundancy
 }

@@ -74,7 +74,9 @@ type ClusterStatus struct {
 	// Node name to error message.
 	UnreachableNodes map[string]string `protobuf:"bytes,4,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// One element for the coordinators, and one for each outbox set.
-	Redundancy    []*Redundancy  `protobuf:"bytes,5,rep,name=redundancy,proto3" json:"redundancy,omitempty"`
+	Redundancy []*Redundancy `protobuf:"bytes,5,rep,name=redundancy,proto3" json:"redundancy,omitempty"`
+	// By name. Empty in a cluster without sites.
+	Sites         []*SiteStatus  `protobuf:"bytes,6,rep,name=sites,proto3" json:"sites,omitempty"`
 	Indexes       []*IndexStatus `protobuf:"bytes,12,rep,name=indexes,proto3" json:"indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -145,9 +147,89 @@ func (x *ClusterStatus) GetRedundancy() []*Redundancy {
 	return nil
 }
 
+func (x *ClusterStatus) GetSites() []*SiteStatus {
+	if x != nil {
+		return x.Sites
+	}
+	return nil
+}
+
 func (x *ClusterStatus) GetIndexes() []*IndexStatus {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+// SiteStatus says how far one site lags, and what its loss would do.
+type SiteStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Absent for a site without replicas, and without a coordinator leader. Its lag is absent if no host of the site
+	// has reported to that leader.
+	Progress *SiteProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// If all nodes of the site failed now, the others would accept appends and serve every read.
+	IsLossSurvivable bool `protobuf:"varint,3,opt,name=is_loss_survivable,json=isLossSurvivable,proto3" json:"is_loss_survivable,omitempty"`
+	// Why not. Empty if is_loss_survivable.
+	LossEffects   []string `protobuf:"bytes,4,rep,name=loss_effects,json=lossEffects,proto3" json:"loss_effects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteStatus) Reset() {
+	*x = SiteStatus{}
+	mi := &file_genpin_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteStatus) ProtoMessage() {}
+
+func (x *SiteStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
+func (*SiteStatus) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SiteStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetProgress() *SiteProgress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetIsLossSurvivable() bool {
+	if x != nil {
+		return x.IsLossSurvivable
+	}
+	return false
+}
+
+func (x *SiteStatus) GetLossEffects() []string {
+	if x != nil {
+		return x.LossEffects
 	}
 	return nil
 }
@@ -168,7 +250,7 @@ type Redundancy struct {
 
 func (x *Redundancy) Reset() {
 	*x = Redundancy{}
-	mi := &file_genpin_v1_admin_proto_msgTypes[2]
+	mi := &file_genpin_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +262,7 @@ func (x *Redundancy) String() string {
 func (*Redundancy) ProtoMessage() {}
 
 func (x *Redundancy) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_admin_proto_msgTypes[2]
+	mi := &file_genpin_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +275,7 @@ func (x *Redundancy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redundancy.ProtoReflect.Descriptor instead.
 func (*Redundancy) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Redundancy) GetName() string {
@@ -230,7 +312,7 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x15genpin/v1/index.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"J\n" +
 	"\x10GetStatusRequest\x126\n" +
-	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xb7\x03\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xe4\x03\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12@\n" +
@@ -239,11 +321,18 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\x11unreachable_nodes\x18\x04 \x03(\v2..genpin.v1.ClusterStatus.UnreachableNodesEntryR\x10unreachableNodes\x125\n" +
 	"\n" +
 	"redundancy\x18\x05 \x03(\v2\x15.genpin.v1.RedundancyR\n" +
-	"redundancy\x120\n" +
+	"redundancy\x12+\n" +
+	"\x05sites\x18\x06 \x03(\v2\x15.genpin.v1.SiteStatusR\x05sites\x120\n" +
 	"\aindexes\x18\f \x03(\v2\x16.genpin.v1.IndexStatusR\aindexes\x1aC\n" +
 	"\x15UnreachableNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x93\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x01\n" +
+	"\n" +
+	"SiteStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
+	"\bprogress\x18\x02 \x01(\v2\x17.genpin.v1.SiteProgressR\bprogress\x12,\n" +
+	"\x12is_loss_survivable\x18\x03 \x01(\bR\x10isLossSurvivable\x12!\n" +
+	"\floss_effects\x18\x04 \x03(\tR\vlossEffects\"\x93\x01\n" +
 	"\n" +
 	"Redundancy\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
@@ -270,43 +359,47 @@ func file_genpin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_admin_proto_rawDescData
 }
 
-var file_genpin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_genpin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_genpin_v1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),      // 0: genpin.v1.GetStatusRequest
 	(*ClusterStatus)(nil),         // 1: genpin.v1.ClusterStatus
-	(*Redundancy)(nil),            // 2: genpin.v1.Redundancy
-	nil,                           // 3: genpin.v1.ClusterStatus.UnreachableNodesEntry
-	(*CoordinatorStatus)(nil),     // 4: genpin.v1.CoordinatorStatus
-	(*OutboxStatus)(nil),          // 5: genpin.v1.OutboxStatus
-	(*IndexStatus)(nil),           // 6: genpin.v1.IndexStatus
-	(*Schema)(nil),                // 7: genpin.v1.Schema
-	(*DropFromSchemaRequest)(nil), // 8: genpin.v1.DropFromSchemaRequest
-	(*OpenClusterRequest)(nil),    // 9: genpin.v1.OpenClusterRequest
-	(*MoveShardsRequest)(nil),     // 10: genpin.v1.MoveShardsRequest
-	(*OpenClusterResponse)(nil),   // 11: genpin.v1.OpenClusterResponse
-	(*MoveShardsResponse)(nil),    // 12: genpin.v1.MoveShardsResponse
+	(*SiteStatus)(nil),            // 2: genpin.v1.SiteStatus
+	(*Redundancy)(nil),            // 3: genpin.v1.Redundancy
+	nil,                           // 4: genpin.v1.ClusterStatus.UnreachableNodesEntry
+	(*CoordinatorStatus)(nil),     // 5: genpin.v1.CoordinatorStatus
+	(*OutboxStatus)(nil),          // 6: genpin.v1.OutboxStatus
+	(*IndexStatus)(nil),           // 7: genpin.v1.IndexStatus
+	(*SiteProgress)(nil),          // 8: genpin.v1.SiteProgress
+	(*Schema)(nil),                // 9: genpin.v1.Schema
+	(*DropFromSchemaRequest)(nil), // 10: genpin.v1.DropFromSchemaRequest
+	(*OpenClusterRequest)(nil),    // 11: genpin.v1.OpenClusterRequest
+	(*MoveShardsRequest)(nil),     // 12: genpin.v1.MoveShardsRequest
+	(*OpenClusterResponse)(nil),   // 13: genpin.v1.OpenClusterResponse
+	(*MoveShardsResponse)(nil),    // 14: genpin.v1.MoveShardsResponse
 }
 var file_genpin_v1_admin_proto_depIdxs = []int32{
-	4,  // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
-	5,  // 1: genpin.v1.ClusterStatus.outbox_nodes:type_name -> genpin.v1.OutboxStatus
-	3,  // 2: genpin.v1.ClusterStatus.unreachable_nodes:type_name -> genpin.v1.ClusterStatus.UnreachableNodesEntry
-	2,  // 3: genpin.v1.ClusterStatus.redundancy:type_name -> genpin.v1.Redundancy
-	6,  // 4: genpin.v1.ClusterStatus.indexes:type_name -> genpin.v1.IndexStatus
-	7,  // 5: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
-	8,  // 6: genpin.v1.AdminService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
-	9,  // 7: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	0,  // 8: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
-	10, // 9: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
-	7,  // 10: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
-	7,  // 11: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
-	11, // 12: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	1,  // 13: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
-	12, // 14: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	5,  // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
+	6,  // 1: genpin.v1.ClusterStatus.outbox_nodes:type_name -> genpin.v1.OutboxStatus
+	4,  // 2: genpin.v1.ClusterStatus.unreachable_nodes:type_name -> genpin.v1.ClusterStatus.UnreachableNodesEntry
+	3,  // 3: genpin.v1.ClusterStatus.redundancy:type_name -> genpin.v1.Redundancy
+	2,  // 4: genpin.v1.ClusterStatus.sites:type_name -> genpin.v1.SiteStatus
+	7,  // 5: genpin.v1.ClusterStatus.indexes:type_name -> genpin.v1.IndexStatus
+	8,  // 6: genpin.v1.SiteStatus.progress:type_name -> genpin.v1.SiteProgress
+	9,  // 7: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
+	10, // 8: genpin.v1.AdminService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
+	11, // 9: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	0,  // 10: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
+	12, // 11: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
+	9,  // 12: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
+	9,  // 13: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
+	13, // 14: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	1,  // 15: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
+	14, // 16: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_admin_proto_init() }
@@ -325,7 +418,7 @@ func file_genpin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_admin_proto_rawDesc), len(file_genpin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -87,6 +87,27 @@ function renderGroups({ coordinators = [], outbox_nodes = [], redundancy = [] })
   renderTable("redundancy", ["Nodes", "Failures survived"], redundancyRows);
 }
 
+function describeSiteReplicas({ is_awaited, durable_generation }) {
+  if (is_awaited) return "awaited";
+  return durable_generation ? "not awaited" : "none serves";
+}
+
+function renderSites({ sites = [] }) {
+  const formatDuration = (duration) => (duration ? formatSeconds(parseFloat(duration)) : "–");
+  const rows = sites.map(({ name, progress, is_loss_survivable, loss_effects = [] }) => ({
+    isFailing: !is_loss_survivable || (progress && !progress.is_awaited),
+    cells: [
+      name,
+      formatDuration(progress?.round_trip),
+      progress && !progress.lag ? "unknown" : formatDuration(progress?.lag),
+      progress ? describeSiteReplicas(progress) : "–",
+      is_loss_survivable ? "yes" : `no: ${loss_effects.join("; ")}`,
+    ],
+  }));
+  renderTable("sites", ["Site", "From the leader", "Lag", "Replicas", "Its loss is survived"], rows);
+  document.getElementById("sites").parentElement.hidden = sites.length === 0;
+}
+
 function renderOutbox({ outbox_nodes = [] }) {
   const streams = outbox_nodes.flatMap((node) => node.streams ?? []).sort((a, b) => a.stream.localeCompare(b.stream));
   const streamRows = streams.slice(0, maxStreamRows).map((s) => ({
@@ -147,6 +168,7 @@ function renderStatus(status) {
   plotPublished(leader ? parseNumber(leader.publication.published_generation) : NaN);
   plotStaleness(parseFloat(leader?.staleness));
   plotHistory(leader ? sumValues(leader.replicas ?? [], (r) => r.report.history_bytes) : NaN);
+  renderSites(status);
   renderShards(leader);
   renderSources(leader);
   renderGroups(status);
