@@ -5,9 +5,12 @@ import (
 	"time"
 )
 
-// maxProbeCount working hosts, and as many failed ones, are probed in one CheckHosts. So the cost of an idle gateway
-// does not grow with the hosts.
-const maxProbeCount = 6
+// One CheckHosts probes up to maxProbeCount working hosts, and as many that may have failed. Without queries and
+// failures it probes idleProbeCount. So the cost of a gateway's probes does not grow with the hosts.
+const (
+	maxProbeCount  = 6
+	idleProbeCount = 1
+)
 
 // CheckHosts probes hosts that have not answered since the previous call, which was at previousAt.
 // Probes tell a busy host from a paused one, and keep the latency of an unused one current.
@@ -15,13 +18,16 @@ func (r *Router[T]) CheckHosts(previousAt time.Duration) {
 	r.removeExpiredRoutes()
 	isIdle := func(h *host[T]) bool { return h.answeredAt < (previousAt+r.now)/2 }
 	isSuspect := func(h *host[T]) bool { return h.unansweredCount > 0 || h.failure != nil }
-	r.suspectTurn = r.probeHosts(r.suspectTurn, func(h *host[T]) bool { return isIdle(h) && isSuspect(h) })
-	r.probeTurn = r.probeHosts(r.probeTurn, func(h *host[T]) bool { return isIdle(h) && !isSuspect(h) })
+	probeCount := idleProbeCount
+	if r.queriedAt > previousAt || slices.ContainsFunc(r.hosts, isSuspect) {
+		probeCount = maxProbeCount
+	}
+	r.suspectTurn = r.probeHosts(r.suspectTurn, maxProbeCount, func(h *host[T]) bool { return isIdle(h) && isSuspect(h) })
+	r.probeTurn = r.probeHosts(r.probeTurn, probeCount, func(h *host[T]) bool { return isIdle(h) && !isSuspect(h) })
 }
 
-// probeHosts probes the next hosts that isSelected, from the index turn on, and returns the index at which to continue.
-func (r *Router[T]) probeHosts(turn int, isSelected func(*host[T]) bool) int {
-	probeCount := 0
+// probeHosts probes the next probeCount hosts that isSelected, from the index turn on, and returns the index at which to continue.
+func (r *Router[T]) probeHosts(turn, probeCount int, isSelected func(*host[T]) bool) int {
 	for range r.hosts {
 		turn %= len(r.hosts)
 		h := r.hosts[turn]
@@ -30,7 +36,7 @@ func (r *Router[T]) probeHosts(turn int, isSelected func(*host[T]) bool) int {
 			continue
 		}
 		r.sendBatch(r.newBatch(h))
-		if probeCount++; probeCount == maxProbeCount {
+		if probeCount--; probeCount == 0 {
 			break
 		}
 	}

@@ -133,6 +133,7 @@ func (r *Router[T]) releaseQuery(q *query[T]) {
 
 // submitQuery calls no handler. If no host takes q, the next CheckQueries reports that.
 func (r *Router[T]) submitQuery(q *query[T]) {
+	r.queriedAt = r.now
 	q.outageErr = r.getStore(q.group.store).outages.findError(q.shard, r.now)
 	if q.outageErr != nil || r.assignQuery(q, 0) == nil {
 		r.scheduleRetry(q, 0)

@@ -117,6 +117,8 @@ type Router[T Tag] struct {
 	// probeTurn and suspectTurn are the indexes in hosts at which the next CheckHosts begins.
 	probeTurn   int
 	suspectTurn int
+	// queriedAt is when the latest query was added.
+	queriedAt time.Duration
 	// site is the gateway's, or "". configuredSites has that of each host in the cluster file.
 	site            string
 	configuredSites map[string]string
