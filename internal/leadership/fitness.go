@@ -63,8 +63,7 @@ const (
 	SlowLink
 	// CutLink is a link that is cut, while the other member's is not.
 	CutLink
-	// UnreachableSite is a site that only the other member reaches. That one must have reached it for a while, so that
-	// the leadership does not move to the member that notices the return of a site first.
+	// UnreachableSite is a site that only the other member reaches.
 	UnreachableSite
 	// Impairment is IsImpaired, while the other member is not impaired.
 	Impairment
@@ -95,7 +94,7 @@ func (f Fitness) findOwnDefect(other Fitness) Defect {
 	switch {
 	case f.IsImpaired && !other.IsImpaired:
 		return Impairment
-	case f.Reach.SiteCount < other.Reach.StableSiteCount:
+	case f.Reach.reachesFewerSitesThan(other.Reach):
 		return UnreachableSite
 	case f.Links.Cut&^other.Links.Cut != 0:
 		return CutLink

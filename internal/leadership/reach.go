@@ -21,6 +21,8 @@ type Reach struct {
 	// timing.StabilityPeriod.
 	SiteCount       int
 	StableSiteCount int
+	// HasLostSite is set for timing.StabilityPeriod after a site has become unreachable. It is not sent to other members.
+	HasLostSite bool
 	// IsPreferred is set at the cluster's preferred_site.
 	IsPreferred bool
 	// Distance is twice the round trip to the nearest majority, because an append and a publication each take two
@@ -48,6 +50,15 @@ func ComputeDistance(view membership.View, roundTripBySite map[string]time.Durat
 	}
 	slices.Sort(roundTrips)
 	return 2*roundTrips[len(roundTrips)/2] + farthest
+}
+
+// reachesFewerSitesThan ignores a site that other has only just regained, because r may be about to regain it too.
+// That cannot be the cause if r has just lost one.
+func (r Reach) reachesFewerSitesThan(other Reach) bool {
+	if r.HasLostSite {
+		return r.SiteCount < other.SiteCount
+	}
+	return r.SiteCount < other.StableSiteCount
 }
 
 // isFartherThan reports whether other is the better site for a leader, by preference and then by distance.

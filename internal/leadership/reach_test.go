@@ -36,6 +36,8 @@ func TestSelectLeaderAmongSites(t *testing.T) {
 	preferredC.Reach.IsPreferred = true
 	cutPreferredC := cWithoutA
 	cutPreferredC.Reach.IsPreferred = true
+	aAfterLoss := aWithoutC
+	aAfterLoss.Reach.HasLostSite = true
 	bAfterReturn := b
 	bAfterReturn.Reach.StableSiteCount--
 	for name, test := range map[string]struct {
@@ -55,6 +57,7 @@ func TestSelectLeaderAmongSites(t *testing.T) {
 		"one notices a loss late": {aWithoutC, []Fitness{b}, 200 * time.Millisecond, 0, 1},
 		"lost site":               {aWithoutC, []Fitness{bWithoutC}, time.Hour, 0, 1},
 		"one notices a return":    {aWithoutC, []Fitness{bAfterReturn}, time.Second, 0, 1},
+		"cut soon after another":  {aAfterLoss, []Fitness{bAfterReturn}, 400 * time.Millisecond, 0, 2},
 		"slowed site":             {newSiteFitness(t, 0, cut, cut), []Fitness{cWithoutA}, 400 * time.Millisecond, 0, 2},
 		"the role names a member": {a, []Fitness{b, c}, 0, 3, 3},
 		"the role names itself":   {c, []Fitness{a, b}, time.Hour, 1, 1},

@@ -69,6 +69,7 @@ func (m *SiteMonitor) GetReach(view membership.View) leadership.Reach {
 		if link.IsReachable(now) {
 			roundTripBySite[site] = link.GetRoundTrip()
 		}
+		reach.HasLostSite = reach.HasLostSite || link.IsNewlyLost(now)
 		if link.IsStable(now) {
 			reach.StableSiteCount++
 		}

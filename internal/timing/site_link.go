@@ -55,6 +55,11 @@ func (l *SiteLink) GetRoundTrip() time.Duration {
 // IsReachable reports whether the site answers in about its baseline. A link that is much slower counts as cut.
 func (l *SiteLink) IsReachable(now time.Duration) bool { return now < l.reachableUntil }
 
+// IsNewlyLost reports whether the site is unreachable, but was reachable within StabilityPeriod.
+func (l *SiteLink) IsNewlyLost(now time.Duration) bool {
+	return l.reachableUntil != 0 && !l.IsReachable(now) && now-l.reachableUntil < StabilityPeriod
+}
+
 // IsStable reports whether the site has been reachable for StabilityPeriod.
 func (l *SiteLink) IsStable(now time.Duration) bool {
 	return l.IsReachable(now) && now-l.reachableSince >= StabilityPeriod

@@ -36,8 +36,9 @@ func TestSiteLinkSeparatesDistanceFromFaults(t *testing.T) {
 
 	probeLink(time.Second, 66*time.Millisecond)
 	require.Equal(t, 66*time.Millisecond, link.GetRoundTrip())
+	require.True(t, link.IsNewlyLost(now+time.Second))
 	now += time.Hour
-	require.False(t, link.IsReachable(now))
+	require.False(t, link.IsReachable(now) || link.IsNewlyLost(now))
 	probeLink(time.Millisecond, time.Second)
 	require.Equal(t, 66*time.Millisecond, link.GetRoundTrip(), "one late answer after a cut is no distance")
 }

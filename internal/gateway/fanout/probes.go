@@ -5,11 +5,12 @@ import (
 	"time"
 )
 
-// One CheckHosts probes up to maxProbeCount working hosts, and as many that may have failed. Without queries and
-// failures it probes idleProbeCount. So the cost of a gateway's probes does not grow with the hosts.
+// One CheckHosts probes up to maxProbeCount working hosts, and as many that may have failed. Without failures,
+// and after idleDelay without a query, it probes idleProbeCount. So a gateway's probes do not grow with the hosts.
 const (
 	maxProbeCount  = 6
 	idleProbeCount = 1
+	idleDelay      = 3 * time.Second
 )
 
 // CheckHosts probes hosts that have not answered since the previous call, which was at previousAt.
@@ -19,7 +20,7 @@ func (r *Router[T]) CheckHosts(previousAt time.Duration) {
 	isIdle := func(h *host[T]) bool { return h.answeredAt < (previousAt+r.now)/2 }
 	isSuspect := func(h *host[T]) bool { return h.unansweredCount > 0 || h.failure != nil }
 	probeCount := idleProbeCount
-	if r.queriedAt > previousAt || slices.ContainsFunc(r.hosts, isSuspect) {
+	if r.now-r.queriedAt < idleDelay || slices.ContainsFunc(r.hosts, isSuspect) {
 		probeCount = maxProbeCount
 	}
 	r.suspectTurn = r.probeHosts(r.suspectTurn, maxProbeCount, func(h *host[T]) bool { return isIdle(h) && isSuspect(h) })

@@ -12,11 +12,19 @@ import (
 )
 
 func TestIdleReplicasAreProbedInTurn(t *testing.T) {
-	const periodCount = 90
+	const roundCount = 5
 	s := newSimulation(t, topology{replicaCount: 18})
-	s.advanceTime(periodCount * maintenancePeriod)
-	for _, h := range s.listHosts(genpinv1.Store_STORE_DOCUMENT) {
-		require.InDelta(t, periodCount*2/18, h.messageCount, 2)
+	s.advanceTime(5 * time.Second)
+	var hosts []*simulatedHost
+	for store := genpinv1.Store_STORE_FEATURE; store <= genpinv1.Store_STORE_DOCUMENT; store++ {
+		hosts = append(hosts, s.listHosts(store)...)
+	}
+	for _, h := range hosts {
+		h.messageCount = 0
+	}
+	s.advanceTime(time.Duration(roundCount*len(hosts)) * maintenancePeriod)
+	for _, h := range hosts {
+		require.InDelta(t, roundCount, h.messageCount, 1)
 	}
 	require.Empty(t, s.status.Impairment)
 }
