@@ -15,7 +15,7 @@ func TestIdleReplicasAreProbedInTurn(t *testing.T) {
 	const roundCount = 5
 	s := newSimulation(t, topology{replicaCount: 18})
 	s.advanceTime(5 * time.Second)
-	var hosts []*simulatedHost
+	var hosts []*storeHost
 	for store := genpinv1.Store_STORE_FEATURE; store <= genpinv1.Store_STORE_DOCUMENT; store++ {
 		hosts = append(hosts, s.listHosts(store)...)
 	}
