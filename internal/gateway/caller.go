@@ -12,7 +12,12 @@ import (
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/loop"
 	"github.com/bilmora/genpin/internal/gateway/read"
+	"github.com/bilmora/genpin/internal/wait"
 )
+
+// A stream is not read while maxInboxReads of its reads wait for a step. A bound for all streams together would make
+// thousands of them wait, and wake them all for each step.
+const maxInboxReads = 1024
 
 // receiver takes the finished reads of a caller. Its methods do not block.
 type receiver interface {
@@ -29,6 +34,8 @@ type caller struct {
 	// connection is nil over HTTP, whose responses leave the caller before they are written.
 	connection net.Conn
 	isClosed   atomic.Bool
+	// inboxCount reads wait for a step of their loop. released is notified when it falls below maxInboxReads.
+	inboxCount atomic.Int64
 
 	// The remaining fields belong to unsent. unsentBytes counts the results that have been delivered and not written,
 	// and released is notified when it falls.
@@ -47,6 +54,13 @@ func newCaller(r receiver, connection net.Conn, unsent *unsentResults) *caller {
 		c.clients[index] = loop.NewClient(c, func(executedBytes int) bool { return unsent.isBlocked(c, index, executedBytes) })
 	}
 	return c
+}
+
+// recordSubmission notes that a loop has taken one of the caller's reads.
+func (c *caller) recordSubmission() {
+	if c.inboxCount.Add(-1) == maxInboxReads-1 {
+		wait.Notify(c.released)
+	}
 }
 
 // releaseRead recycles a delivered read.

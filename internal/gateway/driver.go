@@ -28,8 +28,6 @@ func (c clock) getEpoch() time.Time { return time.Now().Add(-c.getTime()) }
 const (
 	// One goroutine writes at most maxSerialMessages to servers, because each write takes tens of microseconds.
 	maxSerialMessages = 6
-	// Further reads wait until the loop has taken an inbox with maxInboxReads.
-	maxInboxReads       = 1024
 	maxPooledInboxBytes = 4 << 20
 )
 
@@ -49,7 +47,6 @@ type driver struct {
 	mutex     sync.Mutex
 	isRunning bool
 	inbox     inbox
-	hasRoom   sync.Cond
 
 	// The remaining fields belong to the goroutine that has set isRunning.
 	loop    *loop.Loop
@@ -112,7 +109,6 @@ func (d *driver) start(ctx context.Context, dialer *node.Dialer, options loop.Op
 		l.link = newLink(ctx, dialer, name, address, method, l.postResponse)
 		return l
 	}
-	d.hasRoom.L = &d.mutex
 	d.isRunning = true
 	var err error
 	if d.alarm, err = wait.NewAlarm(ctx, func() { d.postInput(func(*inbox) {}) }); err != nil {
@@ -207,7 +203,6 @@ func (d *driver) runSteps() {
 func (d *driver) applyInputs() {
 	d.mutex.Lock()
 	d.taken, d.inbox = d.inbox, d.taken
-	d.hasRoom.Broadcast()
 	d.mutex.Unlock()
 
 	d.now = d.clock.getTime()
@@ -224,6 +219,7 @@ func (d *driver) applyInputs() {
 	}
 	for _, submitted := range d.taken.reads {
 		d.loop.Submit(submitted.caller.clients[d.index], submitted.read, submitted.arrivedDuringOverload)
+		submitted.caller.recordSubmission()
 	}
 	d.taken = inbox{
 		responses: clearSlice(d.taken.responses),
@@ -257,9 +253,7 @@ func (d *driver) writeOutput(output *stepOutput) {
 	}
 	for _, oversized := range output.oversized {
 		oversized.read.Err = nil
-		d.overflow.postInput(func(inbox *inbox) {
-			inbox.reads = append(inbox.reads, submission{oversized, d.overflow.isOverloaded.Load()})
-		})
+		d.overflow.submitReads(oversized.caller, d.overflow.isOverloaded.Load(), oversized.read)
 	}
 	*output = stepOutput{
 		messages:  clearSlice(output.messages),
@@ -296,10 +290,8 @@ func (d *driver) addResult(owner any, r *read.Read) {
 
 // submitReads does not retain the slice.
 func (d *driver) submitReads(c *caller, arrivedDuringOverload bool, reads ...*read.Read) {
+	c.inboxCount.Add(int64(len(reads)))
 	d.postInput(func(inbox *inbox) {
-		for len(inbox.reads) >= maxInboxReads {
-			d.hasRoom.Wait()
-		}
 		for _, r := range reads {
 			inbox.reads = append(inbox.reads, submission{result{caller: c, read: r}, arrivedDuringOverload})
 		}

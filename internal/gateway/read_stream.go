@@ -119,9 +119,10 @@ func (r *readStream) receiveRequests() error {
 	}
 }
 
-// waitForRoom stops receiving from a client that does not even take its errors. It fails once the stream has ended.
+// waitForRoom stops receiving from a client that is ahead of the loops, or does not even take its errors. It fails once
+// the stream has ended.
 func (r *readStream) waitForRoom() error {
-	for r.caller.unsentBytes.Load() > 2*limits.MaxUnsentResultBytes {
+	for r.caller.inboxCount.Load() >= maxInboxReads || r.caller.unsentBytes.Load() > 2*limits.MaxUnsentResultBytes {
 		select {
 		case <-r.caller.released:
 		case <-r.stream.Context().Done():
