@@ -104,8 +104,9 @@ func (r *readRouter) startReads(reads []*pendingRead, now time.Duration) {
 func (r *readRouter) applyThrottles(preferred int, now time.Duration) int {
 	for offset := range r.gateways {
 		index := (preferred + offset) % len(r.gateways)
-		isUsable := offset == 0 || r.gateways[index].getRank() <= rankSuspect
-		if isUsable && !r.gateways[index].throttle.shouldWithhold(now) {
+		state := &r.gateways[index]
+		isUsable := offset == 0 || state.getRank() <= rankSuspect
+		if isUsable && !state.shouldWithhold(now) {
 			return index
 		}
 	}
@@ -175,7 +176,9 @@ func (r *readRouter) handleMessage(gateway int, batch resultBatch, now time.Dura
 	state := &r.gateways[gateway]
 	state.isDisconnected = false
 	if batch.isOverloaded {
-		state.throttle.recordOverload(now)
+		state.throttle.recordOverload(max(state.attemptCount-len(batch.results), 0), now, r.random)
+	} else {
+		state.throttle.recordResults(len(batch.results))
 	}
 	for _, result := range batch.results {
 		// There is no read for a ping, or after the deadline.

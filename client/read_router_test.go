@@ -388,9 +388,18 @@ func TestOverloadedGatewayGetsNoCopies(t *testing.T) {
 	require.Equal(t, s.startedCount-s.countThrottledReads(), s.sentCounts[0]+s.sentCounts[1])
 
 	s.isThrottling = nil
-	s.run(throttleTimeout + 100*time.Millisecond)
+	s.run(overloadMemory + 100*time.Millisecond)
 	s.run(100 * time.Millisecond)
 	require.Empty(t, s.errors)
+}
+
+func TestOverloadedGatewayThatFallsSilentGetsFewReads(t *testing.T) {
+	s := newSimulation(1)
+	s.isThrottling = func(int) bool { return true }
+	s.run(10 * time.Millisecond)
+	s.behaviors[0] = answerAfter(never)
+	s.run(simulatedLimit - 100*time.Millisecond)
+	require.Less(t, s.sentCounts[0], 20)
 }
 
 func TestStreamThatAnswersPingsIsKept(t *testing.T) {

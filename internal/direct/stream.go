@@ -38,7 +38,9 @@ const (
 
 const (
 	frameHeaderBytes = 5
-	// A stream reads into initialReadBufferBytes until it has found that buffer full. Most of a gateway's streams never do.
+	// A stream reads into initialReadBufferBytes until it has filled that buffer maxFilledCount times. Most of a gateway's
+	// streams never do.
+	maxFilledCount         = 32
 	initialReadBufferBytes = 4 << 10
 	readBufferBytes        = 64 << 10
 	// From this size on, a second system call is cheaper than copying a message behind its header.
@@ -59,8 +61,8 @@ type stream struct {
 	socket *socket
 	conn   net.Conn // socket, or TLS on top of it
 	reader *bufio.Reader
-	// hasFilledReader is set once a read has filled the buffer of reader.
-	hasFilledReader bool
+	// filledCount reads have filled the buffer of reader.
+	filledCount int
 	// isCompressed is set by the handshake of a Bulk call.
 	isCompressed bool
 	// hasKeepalive is set by the handshake of a Keepalive call.
@@ -131,7 +133,9 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 	if size > maxBytes {
 		return s.fail(sizeError{size, maxBytes})
 	}
-	s.hasFilledReader = s.hasFilledReader || s.reader.Buffered() == s.reader.Size()
+	if s.reader.Buffered() == s.reader.Size() {
+		s.filledCount++
+	}
 	_, _ = s.reader.Discard(frameHeaderBytes) // Peek has buffered them
 	var data []byte
 	if size <= s.reader.Size() {
@@ -154,7 +158,7 @@ func (s *stream) readFrame(maxBytes int, consume func(kind byte, data []byte) er
 
 // maybeGrowReader replaces a reader whose initial buffer has been too small.
 func (s *stream) maybeGrowReader() {
-	if s.hasFilledReader && s.reader.Size() < readBufferBytes {
+	if s.filledCount >= maxFilledCount && s.reader.Size() < readBufferBytes {
 		buffered, _ := s.reader.Peek(s.reader.Buffered()) // it reads nothing
 		s.reader = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(buffered), s.conn), readBufferBytes)
 	}

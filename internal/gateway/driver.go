@@ -27,7 +27,7 @@ func (c clock) getEpoch() time.Time { return time.Now().Add(-c.getTime()) }
 
 const (
 	// One goroutine writes at most maxSerialMessages to servers, because each write takes tens of microseconds.
-	maxSerialMessages = 6
+	maxSerialMessages   = 6
 	maxPooledInboxBytes = 4 << 20
 )
 

@@ -51,6 +51,11 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	schemas := &schemaCache{fetchNewest: schemaFetcher.fetchNewest}
 	documents := cache.New(int(n.Config.DocumentCacheSize))
 	watcher := newPublicationWatcher(n)
+	gate, err := newReceiveGate(ctx)
+	if err != nil {
+		return err
+	}
+	defer gate.close()
 	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
 	reads := &readService{
 		callers:     unaryCallers{unsent: unsent},
@@ -59,6 +64,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 		config:      n.Config,
 		site:        n.Spec.Site,
 		driver:      &driver{clock: clock, index: mainLoop, overflow: large},
+		gate:        gate,
 		factory:     read.NewFactory(n.Config, schemas),
 		schemas:     schemas,
 		history:     history,

@@ -32,6 +32,7 @@ type readService struct {
 	config      *cluster.Config
 	site        string
 	driver      *driver
+	gate        *receiveGate
 	factory     *read.Factory
 	callers     unaryCallers
 	unsent      *unsentResults

@@ -38,11 +38,16 @@ type readStream struct {
 	// sender is nil unless this is a direct stream.
 	sender direct.Sender
 	caller *caller
-	// sendClock belongs to the goroutine that receives.
-	sendClock admission.SendClock
 	// unansweredCount reads have been submitted and not encoded.
 	unansweredCount atomic.Int64
 	hasEnded        atomic.Bool
+
+	// These fields belong to the goroutine that receives. batch holds the reads that are decoded and not submitted.
+	sendClock             admission.SendClock
+	batch                 []*read.Read
+	arrivedDuringOverload bool
+	// gateDelay is how long the current message has waited at the receiveGate.
+	gateDelay time.Duration
 
 	mutex   sync.Mutex
 	results []*read.Read
@@ -89,33 +94,61 @@ func (r *readStream) serveRequests() error {
 	return nil
 }
 
+// receiveRequests submits the requests of all messages that have arrived together, in batches of submitBatchSize.
 func (r *readStream) receiveRequests() error {
-	driver := r.service.driver
+	receiver, _ := r.stream.(direct.Receiver)
+	turn := make(chan struct{}, 1)
 	var message wire.Message
-	var reads []*read.Read
-	for {
+	for hasBufferedMessage := false; ; {
 		if err := r.stream.RecvMsg(&message); err != nil {
+			r.submitBatch()
 			return err
 		}
-		arrivedDuringOverload := driver.isOverloaded.Load()
-		requests := wire.Reader{Rest: message}
-		for len(requests.Rest) > 0 {
+		if !hasBufferedMessage {
+			r.gateDelay = r.service.gate.waitForTurn(r.stream.Context(), turn)
+		}
+		if err := r.decodeMessage(message); err != nil {
+			r.submitBatch()
+			return err
+		}
+		hasBufferedMessage = receiver != nil && receiver.HasBufferedMessage()
+		if !hasBufferedMessage {
+			r.submitBatch()
+		}
+	}
+}
+
+// decodeMessage adds the requests of a ContextRequestBatch to r.batch, which it submits whenever that is full.
+func (r *readStream) decodeMessage(message []byte) error {
+	r.arrivedDuringOverload = r.service.driver.isOverloaded.Load()
+	requests := wire.Reader{Rest: message}
+	for len(requests.Rest) > 0 {
+		if len(r.batch) == 0 {
 			if err := r.waitForRoom(); err != nil {
 				return err
 			}
-			now := driver.clock.getTime()
-			for len(reads) < submitBatchSize && requests.Next() {
-				if requests.Number == fieldnumber.ContextRequestBatchRequests {
-					reads = r.appendRead(reads, &requests, now)
-				}
+		}
+		now := r.service.driver.clock.getTime()
+		for len(r.batch) < submitBatchSize && requests.Next() {
+			if requests.Number == fieldnumber.ContextRequestBatchRequests {
+				r.batch = r.appendRead(r.batch, &requests, now)
 			}
-			r.unansweredCount.Add(int64(len(reads)))
-			driver.submitReads(r.caller, arrivedDuringOverload, reads...)
-			reads = clearSlice(reads)
 		}
-		if requests.IsMalformed {
-			return apierror.NewInvalidField("requests", fmt.Sprint(len(message), " bytes"), "expected an encoded ContextRequestBatch")
+		if len(r.batch) == submitBatchSize {
+			r.submitBatch()
 		}
+	}
+	if requests.IsMalformed {
+		return apierror.NewInvalidField("requests", fmt.Sprint(len(message), " bytes"), "expected an encoded ContextRequestBatch")
+	}
+	return nil
+}
+
+func (r *readStream) submitBatch() {
+	if len(r.batch) > 0 {
+		r.unansweredCount.Add(int64(len(r.batch)))
+		r.service.driver.submitReads(r.caller, r.arrivedDuringOverload, r.batch...)
+		r.batch = clearSlice(r.batch)
 	}
 }
 
@@ -161,16 +194,17 @@ func (r *readStream) appendRead(reads []*read.Read, requests *wire.Reader, now t
 	}
 	decoded := r.decodeDelayedRequest(body, now, read.LimitTimeout(time.Duration(timeoutMilliseconds)*time.Millisecond), delay)
 	decoded.ID = id
+	decoded.ShouldThrottle = r.gateDelay > maxGateDelay/2
 	decoded.IsPing = body == nil
 	decoded.Traceparent = string(traceparent)
 	return append(reads, decoded)
 }
 
 // decodeDelayedRequest returns the read of a request that has already used delay of its timeout. If that is all of it, or
-// during overload over half, the read has an error and body is not decoded.
+// the gateway is too busy for so late a request, the read has an error and body is not decoded.
 func (r *readStream) decodeDelayedRequest(body []byte, now, timeout, delay time.Duration) *read.Read {
 	isLate := delay > timeout/2
-	isShed := isLate && r.service.driver.isOverloaded.Load()
+	isShed := r.gateDelay > maxGateDelay || (isLate && r.arrivedDuringOverload)
 	if delay >= timeout || isShed {
 		dropped := r.service.factory.NewEmpty(now, timeout)
 		dropped.Err = loop.ErrLate

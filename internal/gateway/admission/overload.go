@@ -12,8 +12,8 @@ const (
 	// maxWarmUpQueueDelay replaces onsetQueueDelay for warmUpPeriodCount periods from one with a cold cache.
 	warmUpPeriodCount   = 10
 	maxWarmUpQueueDelay = 2 * time.Second
-	// Overload ends after endPeriodCount periods in which no client was refused or throttled.
-	endPeriodCount = 3
+	// Overload ends after endPeriodCount periods in which no client was refused or throttled. That outlasts a client's pause.
+	endPeriodCount = 6
 	// maxQueueDelay is the longest expected wait for which a read is admitted during overload.
 	maxQueueDelay = 25 * time.Millisecond
 	// minAdmittedTurns keeps the queue from running empty when the throughput is low.

@@ -249,7 +249,7 @@ func (l *Loop) finishRead(t *task, err *apierror.Error) {
 		err = ErrLate // the node that err names has had too little time
 	}
 	r.Err = err
-	r.ShouldThrottle = l.shouldThrottle(t)
+	r.ShouldThrottle = r.ShouldThrottle || l.shouldThrottle(t)
 	r.Span.End = l.now
 	owner := t.client.owner
 	l.removeTask(t)
