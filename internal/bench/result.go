@@ -102,6 +102,7 @@ type Result struct {
 	StealCores           float64 `json:"steal_cores"`
 	CPUMicrosPerRead     float64 `json:"cpu_us_per_read"`
 	PeakRSSBytes         int64   `json:"peak_rss_bytes"`
+	StoreSizes
 
 	CheckedReadCount    int            `json:"checked_read_count"`
 	UncheckedReadCount  int            `json:"unchecked_read_count"`
@@ -127,6 +128,7 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 		LoadSeconds: round(s.run.loadDuration.Seconds()), DurationSeconds: round(seconds), PeakRSSBytes: first.Usage.PeakRSSBytes,
 		Figures: map[string]float64{}, Errors: map[string]ErrorSummary{}, ViolationsByPromise: map[string]int{},
 	}
+	result.StoreSizes = first.Usage.Stores
 	maps.Copy(result.Figures, first.Figures)
 	var (
 		timeline     stats.Timeline

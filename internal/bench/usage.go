@@ -48,6 +48,32 @@ type clusterUsage struct {
 	Nodes     map[string]nodeUsage
 	// PeakRSSBytes is the highest sum over all nodes in one sample.
 	PeakRSSBytes int64
+	// Stores has the highest sum of each size in one sample.
+	Stores StoreSizes
+}
+
+// StoreSizes are sums over all store hosts.
+type StoreSizes struct {
+	RSSBytes     int64 `json:"store_rss_bytes"`
+	DiskBytes    int64 `json:"store_disk_bytes"`
+	LiveBytes    int64 `json:"live_data_bytes"`
+	HistoryBytes int64 `json:"history_bytes"`
+}
+
+// addHost adds the sizes on a store host's page of metrics.
+func (s *StoreSizes) addHost(page []byte, residentBytes int64) {
+	diskBytes, _ := findMetric(page, "genpin_store_disk_bytes")
+	s.RSSBytes += residentBytes
+	s.DiskBytes += int64(diskBytes)
+	s.LiveBytes += int64(sumMetric(page, "genpin_store_live_bytes"))
+	s.HistoryBytes += int64(sumMetric(page, "genpin_store_history_bytes"))
+}
+
+func (s *StoreSizes) raiseTo(sample StoreSizes) {
+	s.RSSBytes = max(s.RSSBytes, sample.RSSBytes)
+	s.DiskBytes = max(s.DiskBytes, sample.DiskBytes)
+	s.LiveBytes = max(s.LiveBytes, sample.LiveBytes)
+	s.HistoryBytes = max(s.HistoryBytes, sample.HistoryBytes)
 }
 
 // sumLogBytes returns the growth of the log over all outbox sets. In each it takes the least of the nodes that were
@@ -98,6 +124,7 @@ func (m *usageMonitor) sampleNodes(ctx context.Context, nodes []*cluster.Node, s
 	group.Wait()
 	residentBytes := map[string]int64{}
 	var sum int64
+	var stores StoreSizes
 	for i, spec := range nodes {
 		cpuSeconds, exists := findMetric(pages[i], "process_cpu_seconds_total")
 		if !exists {
@@ -108,7 +135,11 @@ func (m *usageMonitor) sampleNodes(ctx context.Context, nodes []*cluster.Node, s
 		m.addTrafficSample(spec.Name, pages[i])
 		residentBytes[spec.Name] = int64(resident)
 		sum += int64(resident)
+		if spec.Role == cluster.RoleStore {
+			stores.addHost(pages[i], int64(resident))
+		}
 	}
+	m.usage.Stores.raiseTo(stores)
 	m.usage.PeakRSSBytes = max(m.usage.PeakRSSBytes, sum)
 	return residentBytes
 }
