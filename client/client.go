@@ -47,6 +47,9 @@ type Options struct {
 	// MaxStaleness, unless it is 0, is the max_staleness of every read that has none of its own, and no lease or page
 	// token. Such reads need no round trip to another site. A read whose MaxStaleness is 0 gets the newest generation.
 	MaxStaleness time.Duration
+	// DocumentCache keeps the bodies of search results. If it is nil, the client shares DefaultDocumentCache, which
+	// grows to 256 MiB.
+	DocumentCache *DocumentCache
 	// Dial, if set, opens every connection, for example through a tunnel. TLS is added on top of its result.
 	Dial func(ctx context.Context, address string) (net.Conn, error)
 }
@@ -83,6 +86,9 @@ func New(options Options) (*Client, error) {
 	}
 	if options.MaxStaleness < 0 {
 		return nil, fmt.Errorf("genpin: Options.MaxStaleness is %v: expected at least 0", options.MaxStaleness)
+	}
+	if options.DocumentCache == nil {
+		options.DocumentCache = DefaultDocumentCache
 	}
 	c := &Client{options: options, identity: newClusterIdentity(options.ClusterID), endpoints: map[string]*endpoint{}}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())

@@ -49,6 +49,7 @@ func (c *Client) GetContext(ctx context.Context, request *genpinv1.GetContextReq
 	if err != nil {
 		return nil, err
 	}
+	c.useDocumentCache(read, request)
 	if trace.SpanContextFromContext(ctx).IsSampled() {
 		carrier := propagation.MapCarrier{}
 		propagation.TraceContext{}.Inject(ctx, carrier)
@@ -86,14 +87,16 @@ func (c *Client) GetEncodedContexts(reads ...EncodedRead) {
 			read.Callback(nil, err)
 			continue
 		}
+		c.useDocumentCache(pending, read.Request)
 		started = append(started, pending)
 	}
 	c.reads.startReads(started...)
 }
 
 func newPendingRead(request *genpinv1.GetContextRequest, timeout time.Duration, callback EncodedReadCallback) (*pendingRead, error) {
-	encodedRequest, err := request.MarshalVT()
-	if err != nil {
+	size := request.SizeVT()
+	encodedRequest := make([]byte, size, size+maxCacheStateBytes)
+	if _, err := request.MarshalToSizedBufferVT(encodedRequest); err != nil {
 		return nil, err
 	}
 	// An oversized request would end the stream that it shares with other reads.

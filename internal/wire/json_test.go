@@ -98,7 +98,7 @@ func TestJSONEqualsProtojson(t *testing.T) {
 }
 
 func TestJSONOmitsEncodedZeroValuesAndUnknownFields(t *testing.T) {
-	document := AppendVarint(AppendFixed32(AppendBytes(nil, 1, "a"), 3, 0), 15, 1)
+	document := AppendVarint(AppendFixed32(AppendBytes(nil, 1, "a"), 3, 0), 6, 1)
 	actual, err := responseFormat.Append(nil, AppendBytes(nil, 9, document))
 	require.NoError(t, err)
 	require.JSONEq(t, `{"documents":[{"id":"a"}]}`, string(actual))

@@ -23,6 +23,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CacheAction int32
+
+const (
+	CacheAction_CACHE_ACTION_UNSPECIFIED CacheAction = 0
+	// The document is complete. Keep its body.
+	CacheAction_CACHE_ACTION_STORE CacheAction = 1
+	// The document has only id, written_generation and score. Take its body from the cache.
+	CacheAction_CACHE_ACTION_LOAD CacheAction = 2
+)
+
+// Enum value maps for CacheAction.
+var (
+	CacheAction_name = map[int32]string{
+		0: "CACHE_ACTION_UNSPECIFIED",
+		1: "CACHE_ACTION_STORE",
+		2: "CACHE_ACTION_LOAD",
+	}
+	CacheAction_value = map[string]int32{
+		"CACHE_ACTION_UNSPECIFIED": 0,
+		"CACHE_ACTION_STORE":       1,
+		"CACHE_ACTION_LOAD":        2,
+	}
+)
+
+func (x CacheAction) Enum() *CacheAction {
+	p := new(CacheAction)
+	*p = x
+	return p
+}
+
+func (x CacheAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CacheAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_genpin_v1_read_proto_enumTypes[0].Descriptor()
+}
+
+func (CacheAction) Type() protoreflect.EnumType {
+	return &file_genpin_v1_read_proto_enumTypes[0]
+}
+
+func (x CacheAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CacheAction.Descriptor instead.
+func (CacheAction) EnumDescriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{0}
+}
+
 type Operator int32
 
 const (
@@ -69,11 +120,11 @@ func (x Operator) String() string {
 }
 
 func (Operator) Descriptor() protoreflect.EnumDescriptor {
-	return file_genpin_v1_read_proto_enumTypes[0].Descriptor()
+	return file_genpin_v1_read_proto_enumTypes[1].Descriptor()
 }
 
 func (Operator) Type() protoreflect.EnumType {
-	return &file_genpin_v1_read_proto_enumTypes[0]
+	return &file_genpin_v1_read_proto_enumTypes[1]
 }
 
 func (x Operator) Number() protoreflect.EnumNumber {
@@ -82,7 +133,7 @@ func (x Operator) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Operator.Descriptor instead.
 func (Operator) EnumDescriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{0}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{1}
 }
 
 // ValueType says how a comparison reads the texts of both sides. The text of a number or boolean is its JSON form.
@@ -125,11 +176,11 @@ func (x ValueType) String() string {
 }
 
 func (ValueType) Descriptor() protoreflect.EnumDescriptor {
-	return file_genpin_v1_read_proto_enumTypes[1].Descriptor()
+	return file_genpin_v1_read_proto_enumTypes[2].Descriptor()
 }
 
 func (ValueType) Type() protoreflect.EnumType {
-	return &file_genpin_v1_read_proto_enumTypes[1]
+	return &file_genpin_v1_read_proto_enumTypes[2]
 }
 
 func (x ValueType) Number() protoreflect.EnumNumber {
@@ -138,7 +189,7 @@ func (x ValueType) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ValueType.Descriptor instead.
 func (ValueType) EnumDescriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{1}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{2}
 }
 
 // GetContextRequest needs at least one of features, walk and documents.
@@ -154,7 +205,9 @@ type GetContextRequest struct {
 	LeaseToken string `protobuf:"bytes,5,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	// Permits a generation older than the newest, and a source beyond its max_source_lag. It fails if none is this fresh.
 	// Not allowed with lease_token or walk.page_token.
-	MaxStaleness  *durationpb.Duration `protobuf:"bytes,6,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
+	MaxStaleness *durationpb.Duration `protobuf:"bytes,6,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
+	// The Go and Python clients set it themselves.
+	DocumentCache *DocumentCache `protobuf:"bytes,9,opt,name=document_cache,json=documentCache,proto3" json:"document_cache,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -231,6 +284,90 @@ func (x *GetContextRequest) GetMaxStaleness() *durationpb.Duration {
 	return nil
 }
 
+func (x *GetContextRequest) GetDocumentCache() *DocumentCache {
+	if x != nil {
+		return x.DocumentCache
+	}
+	return nil
+}
+
+// DocumentCache describes the caller's cache of document bodies, so that a search can omit those that it holds.
+// A body is every field of a Document except its score, and is immutable for its cache_history_id, id and written_generation.
+//
+// The caller numbers periods of its cache as epochs. Each gateway notes in which epoch it has sent a body, and omits the
+// body while that is at least oldest_epoch. That is an estimate: a caller that lacks an omitted body repeats the read with
+// needs_all_bodies.
+type DocumentCache struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Random and not 0. Every connection that uses the cache has the same one.
+	Id uint64 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The epoch under which the caller keeps the bodies that it receives now, also those that it holds already.
+	Epoch uint32 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The caller holds every body that it has received in this epoch or later. It is less than 32,768 below epoch.
+	OldestEpoch    uint32 `protobuf:"varint,3,opt,name=oldest_epoch,json=oldestEpoch,proto3" json:"oldest_epoch,omitempty"`
+	NeedsAllBodies bool   `protobuf:"varint,4,opt,name=needs_all_bodies,json=needsAllBodies,proto3" json:"needs_all_bodies,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DocumentCache) Reset() {
+	*x = DocumentCache{}
+	mi := &file_genpin_v1_read_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DocumentCache) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DocumentCache) ProtoMessage() {}
+
+func (x *DocumentCache) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_read_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DocumentCache.ProtoReflect.Descriptor instead.
+func (*DocumentCache) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DocumentCache) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *DocumentCache) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *DocumentCache) GetOldestEpoch() uint32 {
+	if x != nil {
+		return x.OldestEpoch
+	}
+	return 0
+}
+
+func (x *DocumentCache) GetNeedsAllBodies() bool {
+	if x != nil {
+		return x.NeedsAllBodies
+	}
+	return false
+}
+
 type FeatureQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Exactly one of entity_id and entities is set.
@@ -247,7 +384,7 @@ type FeatureQuery struct {
 
 func (x *FeatureQuery) Reset() {
 	*x = FeatureQuery{}
-	mi := &file_genpin_v1_read_proto_msgTypes[1]
+	mi := &file_genpin_v1_read_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -259,7 +396,7 @@ func (x *FeatureQuery) String() string {
 func (*FeatureQuery) ProtoMessage() {}
 
 func (x *FeatureQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[1]
+	mi := &file_genpin_v1_read_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -272,7 +409,7 @@ func (x *FeatureQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureQuery.ProtoReflect.Descriptor instead.
 func (*FeatureQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{1}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FeatureQuery) GetEntityId() string {
@@ -317,7 +454,7 @@ type EntityReference struct {
 
 func (x *EntityReference) Reset() {
 	*x = EntityReference{}
-	mi := &file_genpin_v1_read_proto_msgTypes[2]
+	mi := &file_genpin_v1_read_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +466,7 @@ func (x *EntityReference) String() string {
 func (*EntityReference) ProtoMessage() {}
 
 func (x *EntityReference) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[2]
+	mi := &file_genpin_v1_read_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +479,7 @@ func (x *EntityReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntityReference.ProtoReflect.Descriptor instead.
 func (*EntityReference) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *EntityReference) GetId() string {
@@ -377,7 +514,7 @@ type UniqueKey struct {
 
 func (x *UniqueKey) Reset() {
 	*x = UniqueKey{}
-	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	mi := &file_genpin_v1_read_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +526,7 @@ func (x *UniqueKey) String() string {
 func (*UniqueKey) ProtoMessage() {}
 
 func (x *UniqueKey) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[3]
+	mi := &file_genpin_v1_read_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +539,7 @@ func (x *UniqueKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UniqueKey.ProtoReflect.Descriptor instead.
 func (*UniqueKey) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UniqueKey) GetName() string {
@@ -433,7 +570,7 @@ type ResolvedKey struct {
 
 func (x *ResolvedKey) Reset() {
 	*x = ResolvedKey{}
-	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	mi := &file_genpin_v1_read_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +582,7 @@ func (x *ResolvedKey) String() string {
 func (*ResolvedKey) ProtoMessage() {}
 
 func (x *ResolvedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[4]
+	mi := &file_genpin_v1_read_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +595,7 @@ func (x *ResolvedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolvedKey.ProtoReflect.Descriptor instead.
 func (*ResolvedKey) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ResolvedKey) GetName() string {
@@ -513,7 +650,7 @@ type WalkQuery struct {
 
 func (x *WalkQuery) Reset() {
 	*x = WalkQuery{}
-	mi := &file_genpin_v1_read_proto_msgTypes[5]
+	mi := &file_genpin_v1_read_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +662,7 @@ func (x *WalkQuery) String() string {
 func (*WalkQuery) ProtoMessage() {}
 
 func (x *WalkQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[5]
+	mi := &file_genpin_v1_read_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +675,7 @@ func (x *WalkQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalkQuery.ProtoReflect.Descriptor instead.
 func (*WalkQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WalkQuery) GetStartNodeId() string {
@@ -604,7 +741,7 @@ type HopFilter struct {
 
 func (x *HopFilter) Reset() {
 	*x = HopFilter{}
-	mi := &file_genpin_v1_read_proto_msgTypes[6]
+	mi := &file_genpin_v1_read_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +753,7 @@ func (x *HopFilter) String() string {
 func (*HopFilter) ProtoMessage() {}
 
 func (x *HopFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[6]
+	mi := &file_genpin_v1_read_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +766,7 @@ func (x *HopFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HopFilter.ProtoReflect.Descriptor instead.
 func (*HopFilter) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HopFilter) GetHop() uint32 {
@@ -680,7 +817,7 @@ type Predicate struct {
 
 func (x *Predicate) Reset() {
 	*x = Predicate{}
-	mi := &file_genpin_v1_read_proto_msgTypes[7]
+	mi := &file_genpin_v1_read_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -692,7 +829,7 @@ func (x *Predicate) String() string {
 func (*Predicate) ProtoMessage() {}
 
 func (x *Predicate) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[7]
+	mi := &file_genpin_v1_read_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -705,7 +842,7 @@ func (x *Predicate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Predicate.ProtoReflect.Descriptor instead.
 func (*Predicate) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Predicate) GetAllOf() []*Predicate {
@@ -798,7 +935,7 @@ type DocumentQuery struct {
 
 func (x *DocumentQuery) Reset() {
 	*x = DocumentQuery{}
-	mi := &file_genpin_v1_read_proto_msgTypes[8]
+	mi := &file_genpin_v1_read_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +947,7 @@ func (x *DocumentQuery) String() string {
 func (*DocumentQuery) ProtoMessage() {}
 
 func (x *DocumentQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[8]
+	mi := &file_genpin_v1_read_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +960,7 @@ func (x *DocumentQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentQuery.ProtoReflect.Descriptor instead.
 func (*DocumentQuery) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DocumentQuery) GetVector() []float32 {
@@ -910,7 +1047,7 @@ type LabelFilter struct {
 
 func (x *LabelFilter) Reset() {
 	*x = LabelFilter{}
-	mi := &file_genpin_v1_read_proto_msgTypes[9]
+	mi := &file_genpin_v1_read_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1059,7 @@ func (x *LabelFilter) String() string {
 func (*LabelFilter) ProtoMessage() {}
 
 func (x *LabelFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[9]
+	mi := &file_genpin_v1_read_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1072,7 @@ func (x *LabelFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelFilter.ProtoReflect.Descriptor instead.
 func (*LabelFilter) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LabelFilter) GetName() string {
@@ -972,7 +1109,7 @@ type WalkProperty struct {
 
 func (x *WalkProperty) Reset() {
 	*x = WalkProperty{}
-	mi := &file_genpin_v1_read_proto_msgTypes[10]
+	mi := &file_genpin_v1_read_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1121,7 @@ func (x *WalkProperty) String() string {
 func (*WalkProperty) ProtoMessage() {}
 
 func (x *WalkProperty) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[10]
+	mi := &file_genpin_v1_read_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1134,7 @@ func (x *WalkProperty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalkProperty.ProtoReflect.Descriptor instead.
 func (*WalkProperty) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WalkProperty) GetHop() uint32 {
@@ -1039,6 +1176,8 @@ type GetContextResponse struct {
 	HasAppliedPredicates bool `protobuf:"varint,11,opt,name=has_applied_predicates,json=hasAppliedPredicates,proto3" json:"has_applied_predicates,omitempty"`
 	// The distinct unique keys of the request: those of features in their order, then that of walk, then that of documents.
 	Keys []*ResolvedKey `protobuf:"bytes,12,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Set if the response uses GetContextRequest.document_cache. It changes when the cluster is created anew under its id.
+	CacheHistoryId uint64 `protobuf:"varint,14,opt,name=cache_history_id,json=cacheHistoryId,proto3" json:"cache_history_id,omitempty"`
 	// The valid documents that the search has skipped, whatever the filters, because they lack the searched vector or
 	// their text has changed since it was computed. It is 0 once a vector is complete. Both counts are also 0 if a filter
 	// has no value, because nothing is searched then.
@@ -1049,7 +1188,7 @@ type GetContextResponse struct {
 
 func (x *GetContextResponse) Reset() {
 	*x = GetContextResponse{}
-	mi := &file_genpin_v1_read_proto_msgTypes[11]
+	mi := &file_genpin_v1_read_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1061,7 +1200,7 @@ func (x *GetContextResponse) String() string {
 func (*GetContextResponse) ProtoMessage() {}
 
 func (x *GetContextResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[11]
+	mi := &file_genpin_v1_read_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1074,7 +1213,7 @@ func (x *GetContextResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetContextResponse.ProtoReflect.Descriptor instead.
 func (*GetContextResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetContextResponse) GetGeneration() uint64 {
@@ -1161,6 +1300,13 @@ func (x *GetContextResponse) GetKeys() []*ResolvedKey {
 	return nil
 }
 
+func (x *GetContextResponse) GetCacheHistoryId() uint64 {
+	if x != nil {
+		return x.CacheHistoryId
+	}
+	return 0
+}
+
 func (x *GetContextResponse) GetMissingVectorCount() uint64 {
 	if x != nil {
 		return x.MissingVectorCount
@@ -1193,7 +1339,7 @@ type FeatureGroup struct {
 
 func (x *FeatureGroup) Reset() {
 	*x = FeatureGroup{}
-	mi := &file_genpin_v1_read_proto_msgTypes[12]
+	mi := &file_genpin_v1_read_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1351,7 @@ func (x *FeatureGroup) String() string {
 func (*FeatureGroup) ProtoMessage() {}
 
 func (x *FeatureGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[12]
+	mi := &file_genpin_v1_read_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1364,7 @@ func (x *FeatureGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureGroup.ProtoReflect.Descriptor instead.
 func (*FeatureGroup) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FeatureGroup) GetName() string {
@@ -1291,7 +1437,7 @@ type Walk struct {
 
 func (x *Walk) Reset() {
 	*x = Walk{}
-	mi := &file_genpin_v1_read_proto_msgTypes[13]
+	mi := &file_genpin_v1_read_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1303,7 +1449,7 @@ func (x *Walk) String() string {
 func (*Walk) ProtoMessage() {}
 
 func (x *Walk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[13]
+	mi := &file_genpin_v1_read_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1316,7 +1462,7 @@ func (x *Walk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Walk.ProtoReflect.Descriptor instead.
 func (*Walk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Walk) GetStart() *Node {
@@ -1354,7 +1500,7 @@ type WalkStep struct {
 
 func (x *WalkStep) Reset() {
 	*x = WalkStep{}
-	mi := &file_genpin_v1_read_proto_msgTypes[14]
+	mi := &file_genpin_v1_read_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1512,7 @@ func (x *WalkStep) String() string {
 func (*WalkStep) ProtoMessage() {}
 
 func (x *WalkStep) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[14]
+	mi := &file_genpin_v1_read_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1525,7 @@ func (x *WalkStep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WalkStep.ProtoReflect.Descriptor instead.
 func (*WalkStep) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WalkStep) GetHop() uint32 {
@@ -1429,7 +1575,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_genpin_v1_read_proto_msgTypes[15]
+	mi := &file_genpin_v1_read_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1441,7 +1587,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[15]
+	mi := &file_genpin_v1_read_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1454,7 +1600,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Node) GetId() string {
@@ -1495,14 +1641,16 @@ type Document struct {
 	Text       string           `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`
 	Properties *structpb.Struct `protobuf:"bytes,7,opt,name=properties,proto3" json:"properties,omitempty"`
 	// Empty for a shared document.
-	OwnerId       string `protobuf:"bytes,8,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	OwnerId string `protobuf:"bytes,8,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	// Set only with GetContextResponse.cache_history_id.
+	CacheAction   CacheAction `protobuf:"varint,15,opt,name=cache_action,json=cacheAction,proto3,enum=genpin.v1.CacheAction" json:"cache_action,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Document) Reset() {
 	*x = Document{}
-	mi := &file_genpin_v1_read_proto_msgTypes[16]
+	mi := &file_genpin_v1_read_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1662,7 @@ func (x *Document) String() string {
 func (*Document) ProtoMessage() {}
 
 func (x *Document) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[16]
+	mi := &file_genpin_v1_read_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1675,7 @@ func (x *Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Document.ProtoReflect.Descriptor instead.
 func (*Document) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Document) GetId() string {
@@ -1579,6 +1727,13 @@ func (x *Document) GetOwnerId() string {
 	return ""
 }
 
+func (x *Document) GetCacheAction() CacheAction {
+	if x != nil {
+		return x.CacheAction
+	}
+	return CacheAction_CACHE_ACTION_UNSPECIFIED
+}
+
 type ContextRequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*ContextRequest      `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -1588,7 +1743,7 @@ type ContextRequestBatch struct {
 
 func (x *ContextRequestBatch) Reset() {
 	*x = ContextRequestBatch{}
-	mi := &file_genpin_v1_read_proto_msgTypes[17]
+	mi := &file_genpin_v1_read_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1755,7 @@ func (x *ContextRequestBatch) String() string {
 func (*ContextRequestBatch) ProtoMessage() {}
 
 func (x *ContextRequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[17]
+	mi := &file_genpin_v1_read_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1768,7 @@ func (x *ContextRequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextRequestBatch.ProtoReflect.Descriptor instead.
 func (*ContextRequestBatch) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ContextRequestBatch) GetRequests() []*ContextRequest {
@@ -1641,7 +1796,7 @@ type ContextRequest struct {
 
 func (x *ContextRequest) Reset() {
 	*x = ContextRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[18]
+	mi := &file_genpin_v1_read_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1808,7 @@ func (x *ContextRequest) String() string {
 func (*ContextRequest) ProtoMessage() {}
 
 func (x *ContextRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[18]
+	mi := &file_genpin_v1_read_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1821,7 @@ func (x *ContextRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextRequest.ProtoReflect.Descriptor instead.
 func (*ContextRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ContextRequest) GetId() uint64 {
@@ -1715,7 +1870,7 @@ type ContextResultBatch struct {
 
 func (x *ContextResultBatch) Reset() {
 	*x = ContextResultBatch{}
-	mi := &file_genpin_v1_read_proto_msgTypes[19]
+	mi := &file_genpin_v1_read_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1882,7 @@ func (x *ContextResultBatch) String() string {
 func (*ContextResultBatch) ProtoMessage() {}
 
 func (x *ContextResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[19]
+	mi := &file_genpin_v1_read_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1895,7 @@ func (x *ContextResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextResultBatch.ProtoReflect.Descriptor instead.
 func (*ContextResultBatch) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ContextResultBatch) GetResults() []*ContextResult {
@@ -1769,7 +1924,7 @@ type ContextResult struct {
 
 func (x *ContextResult) Reset() {
 	*x = ContextResult{}
-	mi := &file_genpin_v1_read_proto_msgTypes[20]
+	mi := &file_genpin_v1_read_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1936,7 @@ func (x *ContextResult) String() string {
 func (*ContextResult) ProtoMessage() {}
 
 func (x *ContextResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[20]
+	mi := &file_genpin_v1_read_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1949,7 @@ func (x *ContextResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ContextResult.ProtoReflect.Descriptor instead.
 func (*ContextResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{20}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ContextResult) GetId() uint64 {
@@ -1826,7 +1981,7 @@ type WatchGenerationsRequest struct {
 
 func (x *WatchGenerationsRequest) Reset() {
 	*x = WatchGenerationsRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[21]
+	mi := &file_genpin_v1_read_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1993,7 @@ func (x *WatchGenerationsRequest) String() string {
 func (*WatchGenerationsRequest) ProtoMessage() {}
 
 func (x *WatchGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[21]
+	mi := &file_genpin_v1_read_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +2006,7 @@ func (x *WatchGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*WatchGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{21}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{22}
 }
 
 type WatchGenerationsResponse struct {
@@ -1863,7 +2018,7 @@ type WatchGenerationsResponse struct {
 
 func (x *WatchGenerationsResponse) Reset() {
 	*x = WatchGenerationsResponse{}
-	mi := &file_genpin_v1_read_proto_msgTypes[22]
+	mi := &file_genpin_v1_read_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +2030,7 @@ func (x *WatchGenerationsResponse) String() string {
 func (*WatchGenerationsResponse) ProtoMessage() {}
 
 func (x *WatchGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[22]
+	mi := &file_genpin_v1_read_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +2043,7 @@ func (x *WatchGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*WatchGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{22}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WatchGenerationsResponse) GetGeneration() uint64 {
@@ -1906,7 +2061,7 @@ type GetEndpointsRequest struct {
 
 func (x *GetEndpointsRequest) Reset() {
 	*x = GetEndpointsRequest{}
-	mi := &file_genpin_v1_read_proto_msgTypes[23]
+	mi := &file_genpin_v1_read_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2073,7 @@ func (x *GetEndpointsRequest) String() string {
 func (*GetEndpointsRequest) ProtoMessage() {}
 
 func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[23]
+	mi := &file_genpin_v1_read_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2086,7 @@ func (x *GetEndpointsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetEndpointsRequest.ProtoReflect.Descriptor instead.
 func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{23}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{24}
 }
 
 type Endpoints struct {
@@ -1947,7 +2102,7 @@ type Endpoints struct {
 
 func (x *Endpoints) Reset() {
 	*x = Endpoints{}
-	mi := &file_genpin_v1_read_proto_msgTypes[24]
+	mi := &file_genpin_v1_read_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +2114,7 @@ func (x *Endpoints) String() string {
 func (*Endpoints) ProtoMessage() {}
 
 func (x *Endpoints) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_read_proto_msgTypes[24]
+	mi := &file_genpin_v1_read_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +2127,7 @@ func (x *Endpoints) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Endpoints.ProtoReflect.Descriptor instead.
 func (*Endpoints) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_read_proto_rawDescGZIP(), []int{24}
+	return file_genpin_v1_read_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Endpoints) GetClusterId() string {
@@ -2007,7 +2162,7 @@ var File_genpin_v1_read_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_read_proto_rawDesc = "" +
 	"\n" +
-	"\x14genpin/v1/read.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xb0\x02\n" +
+	"\x14genpin/v1/read.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1cgoogle/protobuf/struct.proto\"\xf1\x02\n" +
 	"\x11GetContextRequest\x123\n" +
 	"\bfeatures\x18\x01 \x01(\v2\x17.genpin.v1.FeatureQueryR\bfeatures\x12(\n" +
 	"\x04walk\x18\x02 \x01(\v2\x14.genpin.v1.WalkQueryR\x04walk\x126\n" +
@@ -2015,7 +2170,13 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\rsession_token\x18\x04 \x01(\tR\fsessionToken\x12\x1f\n" +
 	"\vlease_token\x18\x05 \x01(\tR\n" +
 	"leaseToken\x12>\n" +
-	"\rmax_staleness\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\"\x93\x01\n" +
+	"\rmax_staleness\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\x12?\n" +
+	"\x0edocument_cache\x18\t \x01(\v2\x18.genpin.v1.DocumentCacheR\rdocumentCache\"\x82\x01\n" +
+	"\rDocumentCache\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12!\n" +
+	"\foldest_epoch\x18\x03 \x01(\rR\voldestEpoch\x12(\n" +
+	"\x10needs_all_bodies\x18\x04 \x01(\bR\x0eneedsAllBodies\"\x93\x01\n" +
 	"\fFeatureQuery\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x16\n" +
@@ -2077,7 +2238,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\tfrom_walk\x18\x03 \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"<\n" +
 	"\fWalkProperty\x12\x10\n" +
 	"\x03hop\x18\x01 \x01(\rR\x03hop\x12\x1a\n" +
-	"\bproperty\x18\x02 \x01(\tR\bproperty\"\x9c\x05\n" +
+	"\bproperty\x18\x02 \x01(\tR\bproperty\"\xc6\x05\n" +
 	"\x12GetContextResponse\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2094,7 +2255,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x16invalid_document_count\x18\n" +
 	" \x01(\x04R\x14invalidDocumentCount\x124\n" +
 	"\x16has_applied_predicates\x18\v \x01(\bR\x14hasAppliedPredicates\x12*\n" +
-	"\x04keys\x18\f \x03(\v2\x16.genpin.v1.ResolvedKeyR\x04keys\x120\n" +
+	"\x04keys\x18\f \x03(\v2\x16.genpin.v1.ResolvedKeyR\x04keys\x12(\n" +
+	"\x10cache_history_id\x18\x0e \x01(\x04R\x0ecacheHistoryId\x120\n" +
 	"\x14missing_vector_count\x18\x0f \x01(\x04R\x12missingVectorCount\"\x9e\x02\n" +
 	"\fFeatureGroup\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
@@ -2123,7 +2285,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\x04type\x18\x03 \x01(\tR\x04type\x127\n" +
 	"\n" +
 	"properties\x18\x04 \x01(\v2\x17.google.protobuf.StructR\n" +
-	"properties\"\xdf\x01\n" +
+	"properties\"\x9a\x02\n" +
 	"\bDocument\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x12\x14\n" +
@@ -2133,7 +2295,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\n" +
 	"properties\x18\a \x01(\v2\x17.google.protobuf.StructR\n" +
 	"properties\x12\x19\n" +
-	"\bowner_id\x18\b \x01(\tR\aownerId\"L\n" +
+	"\bowner_id\x18\b \x01(\tR\aownerId\x129\n" +
+	"\fcache_action\x18\x0f \x01(\x0e2\x16.genpin.v1.CacheActionR\vcacheAction\"L\n" +
 	"\x13ContextRequestBatch\x125\n" +
 	"\brequests\x18\x01 \x03(\v2\x19.genpin.v1.ContextRequestR\brequests\"\xbb\x01\n" +
 	"\x0eContextRequest\x12\x0e\n" +
@@ -2162,7 +2325,11 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
 	"\x11gateway_addresses\x18\x02 \x03(\tR\x10gatewayAddresses\x12)\n" +
 	"\x10outbox_addresses\x18\x03 \x03(\tR\x0foutboxAddresses\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site*\xad\x01\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site*Z\n" +
+	"\vCacheAction\x12\x1c\n" +
+	"\x18CACHE_ACTION_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12CACHE_ACTION_STORE\x10\x01\x12\x15\n" +
+	"\x11CACHE_ACTION_LOAD\x10\x02*\xad\x01\n" +
 	"\bOperator\x12\x18\n" +
 	"\x14OPERATOR_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATOR_EQUAL\x10\x01\x12\x16\n" +
@@ -2196,98 +2363,102 @@ func file_genpin_v1_read_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_read_proto_rawDescData
 }
 
-var file_genpin_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_genpin_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_genpin_v1_read_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_genpin_v1_read_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_genpin_v1_read_proto_goTypes = []any{
-	(Operator)(0),                    // 0: genpin.v1.Operator
-	(ValueType)(0),                   // 1: genpin.v1.ValueType
-	(*GetContextRequest)(nil),        // 2: genpin.v1.GetContextRequest
-	(*FeatureQuery)(nil),             // 3: genpin.v1.FeatureQuery
-	(*EntityReference)(nil),          // 4: genpin.v1.EntityReference
-	(*UniqueKey)(nil),                // 5: genpin.v1.UniqueKey
-	(*ResolvedKey)(nil),              // 6: genpin.v1.ResolvedKey
-	(*WalkQuery)(nil),                // 7: genpin.v1.WalkQuery
-	(*HopFilter)(nil),                // 8: genpin.v1.HopFilter
-	(*Predicate)(nil),                // 9: genpin.v1.Predicate
-	(*DocumentQuery)(nil),            // 10: genpin.v1.DocumentQuery
-	(*LabelFilter)(nil),              // 11: genpin.v1.LabelFilter
-	(*WalkProperty)(nil),             // 12: genpin.v1.WalkProperty
-	(*GetContextResponse)(nil),       // 13: genpin.v1.GetContextResponse
-	(*FeatureGroup)(nil),             // 14: genpin.v1.FeatureGroup
-	(*Walk)(nil),                     // 15: genpin.v1.Walk
-	(*WalkStep)(nil),                 // 16: genpin.v1.WalkStep
-	(*Node)(nil),                     // 17: genpin.v1.Node
-	(*Document)(nil),                 // 18: genpin.v1.Document
-	(*ContextRequestBatch)(nil),      // 19: genpin.v1.ContextRequestBatch
-	(*ContextRequest)(nil),           // 20: genpin.v1.ContextRequest
-	(*ContextResultBatch)(nil),       // 21: genpin.v1.ContextResultBatch
-	(*ContextResult)(nil),            // 22: genpin.v1.ContextResult
-	(*WatchGenerationsRequest)(nil),  // 23: genpin.v1.WatchGenerationsRequest
-	(*WatchGenerationsResponse)(nil), // 24: genpin.v1.WatchGenerationsResponse
-	(*GetEndpointsRequest)(nil),      // 25: genpin.v1.GetEndpointsRequest
-	(*Endpoints)(nil),                // 26: genpin.v1.Endpoints
-	(*durationpb.Duration)(nil),      // 27: google.protobuf.Duration
-	(*PublicationBlocker)(nil),       // 28: genpin.v1.PublicationBlocker
-	(*structpb.Struct)(nil),          // 29: google.protobuf.Struct
-	(*Error)(nil),                    // 30: genpin.v1.Error
-	(*GetSchemaRequest)(nil),         // 31: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                   // 32: genpin.v1.Schema
+	(CacheAction)(0),                 // 0: genpin.v1.CacheAction
+	(Operator)(0),                    // 1: genpin.v1.Operator
+	(ValueType)(0),                   // 2: genpin.v1.ValueType
+	(*GetContextRequest)(nil),        // 3: genpin.v1.GetContextRequest
+	(*DocumentCache)(nil),            // 4: genpin.v1.DocumentCache
+	(*FeatureQuery)(nil),             // 5: genpin.v1.FeatureQuery
+	(*EntityReference)(nil),          // 6: genpin.v1.EntityReference
+	(*UniqueKey)(nil),                // 7: genpin.v1.UniqueKey
+	(*ResolvedKey)(nil),              // 8: genpin.v1.ResolvedKey
+	(*WalkQuery)(nil),                // 9: genpin.v1.WalkQuery
+	(*HopFilter)(nil),                // 10: genpin.v1.HopFilter
+	(*Predicate)(nil),                // 11: genpin.v1.Predicate
+	(*DocumentQuery)(nil),            // 12: genpin.v1.DocumentQuery
+	(*LabelFilter)(nil),              // 13: genpin.v1.LabelFilter
+	(*WalkProperty)(nil),             // 14: genpin.v1.WalkProperty
+	(*GetContextResponse)(nil),       // 15: genpin.v1.GetContextResponse
+	(*FeatureGroup)(nil),             // 16: genpin.v1.FeatureGroup
+	(*Walk)(nil),                     // 17: genpin.v1.Walk
+	(*WalkStep)(nil),                 // 18: genpin.v1.WalkStep
+	(*Node)(nil),                     // 19: genpin.v1.Node
+	(*Document)(nil),                 // 20: genpin.v1.Document
+	(*ContextRequestBatch)(nil),      // 21: genpin.v1.ContextRequestBatch
+	(*ContextRequest)(nil),           // 22: genpin.v1.ContextRequest
+	(*ContextResultBatch)(nil),       // 23: genpin.v1.ContextResultBatch
+	(*ContextResult)(nil),            // 24: genpin.v1.ContextResult
+	(*WatchGenerationsRequest)(nil),  // 25: genpin.v1.WatchGenerationsRequest
+	(*WatchGenerationsResponse)(nil), // 26: genpin.v1.WatchGenerationsResponse
+	(*GetEndpointsRequest)(nil),      // 27: genpin.v1.GetEndpointsRequest
+	(*Endpoints)(nil),                // 28: genpin.v1.Endpoints
+	(*durationpb.Duration)(nil),      // 29: google.protobuf.Duration
+	(*PublicationBlocker)(nil),       // 30: genpin.v1.PublicationBlocker
+	(*structpb.Struct)(nil),          // 31: google.protobuf.Struct
+	(*Error)(nil),                    // 32: genpin.v1.Error
+	(*GetSchemaRequest)(nil),         // 33: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                   // 34: genpin.v1.Schema
 }
 var file_genpin_v1_read_proto_depIdxs = []int32{
-	3,  // 0: genpin.v1.GetContextRequest.features:type_name -> genpin.v1.FeatureQuery
-	7,  // 1: genpin.v1.GetContextRequest.walk:type_name -> genpin.v1.WalkQuery
-	10, // 2: genpin.v1.GetContextRequest.documents:type_name -> genpin.v1.DocumentQuery
-	27, // 3: genpin.v1.GetContextRequest.max_staleness:type_name -> google.protobuf.Duration
-	4,  // 4: genpin.v1.FeatureQuery.entities:type_name -> genpin.v1.EntityReference
-	5,  // 5: genpin.v1.EntityReference.key:type_name -> genpin.v1.UniqueKey
-	8,  // 6: genpin.v1.WalkQuery.filters:type_name -> genpin.v1.HopFilter
-	5,  // 7: genpin.v1.WalkQuery.start_key:type_name -> genpin.v1.UniqueKey
-	9,  // 8: genpin.v1.HopFilter.edge:type_name -> genpin.v1.Predicate
-	9,  // 9: genpin.v1.HopFilter.node:type_name -> genpin.v1.Predicate
-	9,  // 10: genpin.v1.Predicate.all_of:type_name -> genpin.v1.Predicate
-	9,  // 11: genpin.v1.Predicate.any_of:type_name -> genpin.v1.Predicate
-	9,  // 12: genpin.v1.Predicate.none_of:type_name -> genpin.v1.Predicate
-	0,  // 13: genpin.v1.Predicate.operator:type_name -> genpin.v1.Operator
-	1,  // 14: genpin.v1.Predicate.type:type_name -> genpin.v1.ValueType
-	12, // 15: genpin.v1.Predicate.from_walk:type_name -> genpin.v1.WalkProperty
-	11, // 16: genpin.v1.DocumentQuery.filters:type_name -> genpin.v1.LabelFilter
-	9,  // 17: genpin.v1.DocumentQuery.predicate:type_name -> genpin.v1.Predicate
-	4,  // 18: genpin.v1.DocumentQuery.owner:type_name -> genpin.v1.EntityReference
-	12, // 19: genpin.v1.LabelFilter.from_walk:type_name -> genpin.v1.WalkProperty
-	27, // 20: genpin.v1.GetContextResponse.staleness:type_name -> google.protobuf.Duration
-	27, // 21: genpin.v1.GetContextResponse.lease_duration:type_name -> google.protobuf.Duration
-	28, // 22: genpin.v1.GetContextResponse.publication_blocker:type_name -> genpin.v1.PublicationBlocker
-	14, // 23: genpin.v1.GetContextResponse.features:type_name -> genpin.v1.FeatureGroup
-	15, // 24: genpin.v1.GetContextResponse.walk:type_name -> genpin.v1.Walk
-	18, // 25: genpin.v1.GetContextResponse.documents:type_name -> genpin.v1.Document
-	6,  // 26: genpin.v1.GetContextResponse.keys:type_name -> genpin.v1.ResolvedKey
-	29, // 27: genpin.v1.FeatureGroup.values:type_name -> google.protobuf.Struct
-	17, // 28: genpin.v1.Walk.start:type_name -> genpin.v1.Node
-	16, // 29: genpin.v1.Walk.steps:type_name -> genpin.v1.WalkStep
-	29, // 30: genpin.v1.WalkStep.edge_properties:type_name -> google.protobuf.Struct
-	17, // 31: genpin.v1.WalkStep.target:type_name -> genpin.v1.Node
-	29, // 32: genpin.v1.Node.properties:type_name -> google.protobuf.Struct
-	29, // 33: genpin.v1.Document.properties:type_name -> google.protobuf.Struct
-	20, // 34: genpin.v1.ContextRequestBatch.requests:type_name -> genpin.v1.ContextRequest
-	2,  // 35: genpin.v1.ContextRequest.request:type_name -> genpin.v1.GetContextRequest
-	22, // 36: genpin.v1.ContextResultBatch.results:type_name -> genpin.v1.ContextResult
-	13, // 37: genpin.v1.ContextResult.response:type_name -> genpin.v1.GetContextResponse
-	30, // 38: genpin.v1.ContextResult.error:type_name -> genpin.v1.Error
-	2,  // 39: genpin.v1.ReadService.GetContext:input_type -> genpin.v1.GetContextRequest
-	19, // 40: genpin.v1.ReadService.StreamContexts:input_type -> genpin.v1.ContextRequestBatch
-	23, // 41: genpin.v1.ReadService.WatchGenerations:input_type -> genpin.v1.WatchGenerationsRequest
-	31, // 42: genpin.v1.ReadService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	25, // 43: genpin.v1.ReadService.GetEndpoints:input_type -> genpin.v1.GetEndpointsRequest
-	13, // 44: genpin.v1.ReadService.GetContext:output_type -> genpin.v1.GetContextResponse
-	21, // 45: genpin.v1.ReadService.StreamContexts:output_type -> genpin.v1.ContextResultBatch
-	24, // 46: genpin.v1.ReadService.WatchGenerations:output_type -> genpin.v1.WatchGenerationsResponse
-	32, // 47: genpin.v1.ReadService.GetSchema:output_type -> genpin.v1.Schema
-	26, // 48: genpin.v1.ReadService.GetEndpoints:output_type -> genpin.v1.Endpoints
-	44, // [44:49] is the sub-list for method output_type
-	39, // [39:44] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	5,  // 0: genpin.v1.GetContextRequest.features:type_name -> genpin.v1.FeatureQuery
+	9,  // 1: genpin.v1.GetContextRequest.walk:type_name -> genpin.v1.WalkQuery
+	12, // 2: genpin.v1.GetContextRequest.documents:type_name -> genpin.v1.DocumentQuery
+	29, // 3: genpin.v1.GetContextRequest.max_staleness:type_name -> google.protobuf.Duration
+	4,  // 4: genpin.v1.GetContextRequest.document_cache:type_name -> genpin.v1.DocumentCache
+	6,  // 5: genpin.v1.FeatureQuery.entities:type_name -> genpin.v1.EntityReference
+	7,  // 6: genpin.v1.EntityReference.key:type_name -> genpin.v1.UniqueKey
+	10, // 7: genpin.v1.WalkQuery.filters:type_name -> genpin.v1.HopFilter
+	7,  // 8: genpin.v1.WalkQuery.start_key:type_name -> genpin.v1.UniqueKey
+	11, // 9: genpin.v1.HopFilter.edge:type_name -> genpin.v1.Predicate
+	11, // 10: genpin.v1.HopFilter.node:type_name -> genpin.v1.Predicate
+	11, // 11: genpin.v1.Predicate.all_of:type_name -> genpin.v1.Predicate
+	11, // 12: genpin.v1.Predicate.any_of:type_name -> genpin.v1.Predicate
+	11, // 13: genpin.v1.Predicate.none_of:type_name -> genpin.v1.Predicate
+	1,  // 14: genpin.v1.Predicate.operator:type_name -> genpin.v1.Operator
+	2,  // 15: genpin.v1.Predicate.type:type_name -> genpin.v1.ValueType
+	14, // 16: genpin.v1.Predicate.from_walk:type_name -> genpin.v1.WalkProperty
+	13, // 17: genpin.v1.DocumentQuery.filters:type_name -> genpin.v1.LabelFilter
+	11, // 18: genpin.v1.DocumentQuery.predicate:type_name -> genpin.v1.Predicate
+	6,  // 19: genpin.v1.DocumentQuery.owner:type_name -> genpin.v1.EntityReference
+	14, // 20: genpin.v1.LabelFilter.from_walk:type_name -> genpin.v1.WalkProperty
+	29, // 21: genpin.v1.GetContextResponse.staleness:type_name -> google.protobuf.Duration
+	29, // 22: genpin.v1.GetContextResponse.lease_duration:type_name -> google.protobuf.Duration
+	30, // 23: genpin.v1.GetContextResponse.publication_blocker:type_name -> genpin.v1.PublicationBlocker
+	16, // 24: genpin.v1.GetContextResponse.features:type_name -> genpin.v1.FeatureGroup
+	17, // 25: genpin.v1.GetContextResponse.walk:type_name -> genpin.v1.Walk
+	20, // 26: genpin.v1.GetContextResponse.documents:type_name -> genpin.v1.Document
+	8,  // 27: genpin.v1.GetContextResponse.keys:type_name -> genpin.v1.ResolvedKey
+	31, // 28: genpin.v1.FeatureGroup.values:type_name -> google.protobuf.Struct
+	19, // 29: genpin.v1.Walk.start:type_name -> genpin.v1.Node
+	18, // 30: genpin.v1.Walk.steps:type_name -> genpin.v1.WalkStep
+	31, // 31: genpin.v1.WalkStep.edge_properties:type_name -> google.protobuf.Struct
+	19, // 32: genpin.v1.WalkStep.target:type_name -> genpin.v1.Node
+	31, // 33: genpin.v1.Node.properties:type_name -> google.protobuf.Struct
+	31, // 34: genpin.v1.Document.properties:type_name -> google.protobuf.Struct
+	0,  // 35: genpin.v1.Document.cache_action:type_name -> genpin.v1.CacheAction
+	22, // 36: genpin.v1.ContextRequestBatch.requests:type_name -> genpin.v1.ContextRequest
+	3,  // 37: genpin.v1.ContextRequest.request:type_name -> genpin.v1.GetContextRequest
+	24, // 38: genpin.v1.ContextResultBatch.results:type_name -> genpin.v1.ContextResult
+	15, // 39: genpin.v1.ContextResult.response:type_name -> genpin.v1.GetContextResponse
+	32, // 40: genpin.v1.ContextResult.error:type_name -> genpin.v1.Error
+	3,  // 41: genpin.v1.ReadService.GetContext:input_type -> genpin.v1.GetContextRequest
+	21, // 42: genpin.v1.ReadService.StreamContexts:input_type -> genpin.v1.ContextRequestBatch
+	25, // 43: genpin.v1.ReadService.WatchGenerations:input_type -> genpin.v1.WatchGenerationsRequest
+	33, // 44: genpin.v1.ReadService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	27, // 45: genpin.v1.ReadService.GetEndpoints:input_type -> genpin.v1.GetEndpointsRequest
+	15, // 46: genpin.v1.ReadService.GetContext:output_type -> genpin.v1.GetContextResponse
+	23, // 47: genpin.v1.ReadService.StreamContexts:output_type -> genpin.v1.ContextResultBatch
+	26, // 48: genpin.v1.ReadService.WatchGenerations:output_type -> genpin.v1.WatchGenerationsResponse
+	34, // 49: genpin.v1.ReadService.GetSchema:output_type -> genpin.v1.Schema
+	28, // 50: genpin.v1.ReadService.GetEndpoints:output_type -> genpin.v1.Endpoints
+	46, // [46:51] is the sub-list for method output_type
+	41, // [41:46] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_read_proto_init() }
@@ -2296,14 +2467,14 @@ func file_genpin_v1_read_proto_init() {
 		return
 	}
 	file_genpin_v1_common_proto_init()
-	file_genpin_v1_read_proto_msgTypes[2].OneofWrappers = []any{}
+	file_genpin_v1_read_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_read_proto_rawDesc), len(file_genpin_v1_read_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   25,
+			NumEnums:      3,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

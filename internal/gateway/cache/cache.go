@@ -26,7 +26,14 @@ type Entry struct {
 	Generation uint64
 	// Body is the encoded Document without its score, or nil. It is immutable.
 	Body []byte
+	// ClientKey names the body in a ClientIndex. It is 0 unless the client may keep the body.
+	ClientKey uint64
+	// HeldBytes is the size of the body if the client holds it, in which case Body is nil. Otherwise it is 0.
+	HeldBytes int
 }
+
+// GetBodySize returns the size of the body, wherever that is.
+func (e *Entry) GetBodySize() int { return len(e.Body) + e.HeldBytes }
 
 // Statistics describe a Cache.
 type Statistics struct {

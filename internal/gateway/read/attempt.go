@@ -73,11 +73,12 @@ type Workspace struct {
 
 	vertices walk.Pool
 	// The remaining fields are scratch memory.
-	lookup       storewire.Lookup
-	walkLookup   storewire.Lookup
-	lookupResult storewire.LookupResult
-	hitReaders   []storewire.HitReader
-	message      []byte
+	lookup         storewire.Lookup
+	walkLookup     storewire.Lookup
+	lookupResult   storewire.LookupResult
+	hitReaders     []storewire.HitReader
+	missingEntries []cache.Entry
+	message        []byte
 }
 
 // attempt is one execution of a read, at one generation.

@@ -161,7 +161,7 @@ func (r *Read) addSearchResult(result []byte) *apierror.Error {
 	}
 	needsBodies := !r.documentQuery.OmitText || slices.ContainsFunc(d.hits, func(found hit) bool { return len(found.stored) == 0 })
 	if needsBodies {
-		r.workspace.Cache.FindBodies(d.entries)
+		r.findBodies()
 	}
 	return r.collectBodies()
 }
@@ -210,13 +210,13 @@ func (r *Read) collectBodies() *apierror.Error {
 		entry := &d.entries[d.nextIndex]
 		stored := d.hits[d.nextIndex].stored
 		switch {
-		case entry.Body != nil || len(stored) == 0:
+		case entry.GetBodySize() > 0 || len(stored) == 0:
 		case r.documentQuery.OmitText:
 			entry.Body = d.buildUncachedBody(entry, stored)
 		default:
 			entry.Body = r.workspace.Cache.AddBody(entry.ID, entry.Generation, stored)
 		}
-		if entry.Body == nil {
+		if entry.GetBodySize() == 0 {
 			r.requestBody(d.nextIndex, initialByteLimit)
 		} else {
 			r.acceptBody(entry)
@@ -260,5 +260,5 @@ func (r *Read) acceptBody(entry *cache.Entry) {
 		}
 		entry.Body = withoutText
 	}
-	r.documents.bodyBytes += len(entry.Body)
+	r.documents.bodyBytes += entry.GetBodySize()
 }

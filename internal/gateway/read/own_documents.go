@@ -163,7 +163,7 @@ func (r *Read) rankOwnDocuments() *apierror.Error {
 	for _, document := range ranked[:min(len(ranked), int(r.documentQuery.K))] {
 		d.entries = append(d.entries, document.entry)
 		d.hits = append(d.hits, hit{score: document.score})
-		d.bodyBytes += len(document.entry.Body)
+		d.bodyBytes += document.entry.GetBodySize()
 	}
 	return nil
 }

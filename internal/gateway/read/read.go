@@ -12,6 +12,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/gateway/cache"
 	"github.com/bilmora/genpin/internal/gateway/fanout"
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/limits"
@@ -25,6 +26,8 @@ const (
 	overheadBytes = 4 << 10
 	// maxPooledBufferBytes keeps the buffers of unusually large reads out of the pool.
 	maxPooledBufferBytes = 32 << 10
+	// clientIndexSizeDivisor gives the default document_cache_size an index of 4 million bodies.
+	clientIndexSizeDivisor = 64
 )
 
 // Factory creates and recycles the reads of one gateway. It is safe for concurrent use.
@@ -33,11 +36,14 @@ type Factory struct {
 	schemas SchemaSource
 	tokens  token.Codec
 	pool    sync.Pool
+	// clientIndex is shared by all loops, so that the streams of a process count as one client.
+	clientIndex *cache.ClientIndex
 }
 
 // NewFactory returns the Factory of a gateway of config.
 func NewFactory(config *cluster.Config, schemas SchemaSource) *Factory {
 	f := &Factory{config: config, schemas: schemas, tokens: token.NewCodec(config.ClusterID)}
+	f.clientIndex = cache.NewClientIndex(int(config.DocumentCacheSize / clientIndexSizeDivisor))
 	f.pool.New = func() any { return &Read{factory: f, Done: make(chan struct{}, 1)} }
 	return f
 }

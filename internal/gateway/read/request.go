@@ -32,6 +32,7 @@ type request struct {
 	documentQuery                      genpinv1.DocumentQuery
 	sessionToken, leaseToken           string
 	maxStaleness                       durationpb.Duration
+	clientCache                        genpinv1.DocumentCache
 	cursor                             [][]byte
 	readSet                            sourcelag.ReadSet
 	// keys has each distinct unique key of the queries.
@@ -95,6 +96,8 @@ func (r *Read) decodeRequest() *apierror.Error {
 				return err
 			}
 			err = r.decodeDocumentQuery(fields.Bytes)
+		case fieldnumber.GetContextRequestDocumentCache:
+			err = r.clientCache.UnmarshalVT(fields.Bytes)
 		case fieldnumber.GetContextRequestSessionToken:
 			r.sessionToken = unsafe.String(unsafe.SliceData(fields.Bytes), len(fields.Bytes))
 		case fieldnumber.GetContextRequestLeaseToken:

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
-	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -161,11 +160,11 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 		destination = append(destination, r.walker.Page...)
 		destination = append(destination, pageToken...)
 	}
-	const scoreFieldBytes = 5
 	for i := range entries {
-		destination = wire.AppendHeader(destination, fieldnumber.GetContextResponseDocuments, len(entries[i].Body)+scoreFieldBytes)
-		destination = appendPreemptibly(destination, entries[i].Body)
-		destination = wire.AppendFixed32(destination, fieldnumber.DocumentScore, math.Float32bits(r.documents.hits[i].score))
+		destination = r.appendDocument(destination, &entries[i], r.documents.hits[i].score)
+	}
+	if r.usesClientCache() {
+		destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseCacheHistoryID, r.Grant.HistoryID)
 	}
 	if r.hasPredicates() || r.hasReverseHops() || r.documentQuery.VectorName != "" {
 		destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseHasAppliedPredicates, 1)

@@ -1,6 +1,7 @@
 """Client of genpin: features, a graph walk and documents from one published generation."""
 
 from genpin._asynchronous import AsyncClient, AsyncProducer, AsyncSession, AsyncSnapshot
+from genpin._document_cache import DocumentCache
 from genpin._errors import (
     GenpinError,
     InvalidArgumentError,
@@ -45,6 +46,7 @@ __all__ = [
     "Client",
     "Context",
     "Document",
+    "DocumentCache",
     "Documents",
     "Event",
     "Features",

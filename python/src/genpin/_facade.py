@@ -4,6 +4,7 @@ from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from genpin._dialer import Dialer
+from genpin._document_cache import DocumentCache
 from genpin._drivers import LoopDriver, PollDriver
 from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._operations import Cluster, SessionState, SnapshotState
@@ -23,15 +24,17 @@ class BaseClient:
         timeout: float = 5.0,
         cluster_id: str | None = None,
         max_staleness: float | None = None,
+        document_cache: DocumentCache | None = None,
     ):
         """Connect lazily to gateways ("host:port"). ca_file turns TLS on; timeout is in seconds per call.
 
         Only servers of cluster_id accept the calls. It defaults to that of the first gateway that answers.
         List the gateways of every site; the client prefers the nearest. max_staleness, in seconds, applies to every
         read that states none and has no lease. A read with max_staleness=0 then gets the newest generation.
+        By default, all clients of the process share a document_cache of 64 MiB.
         """
         self._dialer = Dialer(ca_file, token, cluster_id)
-        self._cluster = Cluster(gateways, timeout, max_staleness)
+        self._cluster = Cluster(gateways, timeout, max_staleness, document_cache)
         self._fork_count = get_fork_count()
         self._reset_connections()
 

@@ -15,12 +15,13 @@ from google.protobuf.message import Message
 from genpin._call import Call
 from genpin._dialer import split_address
 from genpin._discovery import OutboxPool
+from genpin._document_cache import DEFAULT_CACHE, DocumentCache
 from genpin._endpoints import EndpointPool
 from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error, new_value_error
 from genpin._fork import STATE_LOCK, get_fork_count
 from genpin._frames import ENDPOINTS_METHOD, READ_METHOD
 from genpin._queries import convert_max_staleness
-from genpin._results import Context, Receipt, decode_context
+from genpin._results import Context, Document, Receipt, decode_context, decode_documents
 from genpin._rows import GroupDecoder
 from genpin._tokens import SessionTokens
 from genpin._values import convert_seconds, list_strings
@@ -109,13 +110,20 @@ def run_call(call: Call, response_type: type[Response]) -> Operation[Response]:
 class Cluster:
     """What a client knows of its cluster. A deadline is a value of time.monotonic."""
 
-    def __init__(self, gateways: str | Sequence[str], timeout: float, max_staleness: float | None = None):
+    def __init__(
+        self,
+        gateways: str | Sequence[str],
+        timeout: float,
+        max_staleness: float | None = None,
+        document_cache: DocumentCache | None = None,
+    ):
         if not gateways:
             raise ValueError("gateways is empty")
         addresses = list_strings(gateways)
         for address in addresses:
             split_address(address)
         self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
+        self._document_cache = document_cache or DEFAULT_CACHE
         self._outbox: EndpointPool | None = None
         self._timeout = convert_seconds("timeout", timeout)
         self._max_staleness = None if max_staleness is None else convert_max_staleness(max_staleness)
@@ -164,11 +172,24 @@ class Cluster:
             self._outbox = OutboxPool(endpoints.outbox_addresses, _OUTBOX_LATE_SECONDS, self._gateways)
         return Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
 
+    def _read_with_bodies(
+        self, request: read_pb2.GetContextRequest, deadline: float
+    ) -> Operation[tuple[read_pb2.GetContextResponse, list[Document]]]:
+        """Read, and repeat that once if the gateway has omitted a body that the cache lacks."""
+        if request.HasField("documents"):
+            request.document_cache.CopyFrom(self._document_cache.get_state())
+        for _ in range(2):
+            response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
+            if (documents := decode_documents(response, self._document_cache)) is not None:
+                return response, documents
+            request.document_cache.needs_all_bodies = True
+        raise GenpinError("the gateway has omitted a body despite needs_all_bodies", "INTERNAL", "")
+
     def read_context(self, request: read_pb2.GetContextRequest, deadline: float | None = None) -> Operation[Context]:
         """Read, and fetch the schema if the response has an unknown one, or an unknown group or column."""
         deadline = deadline or self.get_deadline()
         self._apply_max_staleness(request)
-        response = yield from self._call_gateway(READ_METHOD, request, read_pb2.GetContextResponse, deadline)
+        response, documents = yield from self._read_with_bodies(request, deadline)
         if not response.has_applied_predicates and (
             request.walk.filters
             or request.walk.reverse_hops
@@ -184,7 +205,7 @@ class Cluster:
         history_id, schema_generation = (groups[0].history_id, groups[0].schema_generation) if groups else (0, 0)
         try:
             return decode_context(
-                request.features, response, self._decoders_by_schema.get((history_id, schema_generation), {})
+                request.features, response, documents, self._decoders_by_schema.get((history_id, schema_generation), {})
             )
         except KeyError:
             pass
@@ -198,7 +219,7 @@ class Cluster:
         if len(self._decoders_by_schema) >= _MAX_CACHED_SCHEMAS:
             self._decoders_by_schema.clear()
         self._decoders_by_schema[history_id, schema_generation] = decoders
-        return decode_context(request.features, response, decoders)
+        return decode_context(request.features, response, documents, decoders)
 
     def extend_schema(
         self,

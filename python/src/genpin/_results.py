@@ -5,7 +5,9 @@ from dataclasses import dataclass, field
 from typing import Any
 
 from google.protobuf.duration_pb2 import Duration
+from google.protobuf.struct_pb2 import Struct
 
+from genpin._document_cache import Body, DocumentCache, Key
 from genpin._rows import FeatureValue, GroupDecoder
 from genpin._values import decode_struct
 from genpin.v1 import common_pb2, read_pb2
@@ -97,7 +99,10 @@ class Receipt:
 
 
 def decode_context(
-    query: read_pb2.FeatureQuery, response: read_pb2.GetContextResponse, decoders: Mapping[str, GroupDecoder]
+    query: read_pb2.FeatureQuery,
+    response: read_pb2.GetContextResponse,
+    documents: list[Document],
+    decoders: Mapping[str, GroupDecoder],
 ) -> Context:
     """Convert a response with packed rows. Raises KeyError if decoders lacks one of its groups or columns."""
     features, features_by_entity = _decode_features(query, response, decoders)
@@ -111,7 +116,7 @@ def decode_context(
         _decode_blocker(response.publication_blocker) if response.HasField("publication_blocker") else None,
         features,
         _decode_walk(response.walk) if response.HasField("walk") else None,
-        [_decode_document(document) for document in response.documents[:]],
+        documents,
         response.invalid_document_count,
         features_by_entity=features_by_entity,
         keys={(key.name, key.value): key.entity_id or None for key in response.keys[:]},
@@ -156,13 +161,45 @@ def _decode_walk(walk: read_pb2.Walk) -> WalkPage:
     return WalkPage(_decode_node(walk.start) if walk.HasField("start") else None, steps, walk.next_page_token)
 
 
-def _decode_document(document: read_pb2.Document) -> Document:
-    labels: dict[str, list[str]] = {}
-    for label in document.labels[:]:
+def decode_documents(response: read_pb2.GetContextResponse, cache: DocumentCache) -> list[Document] | None:
+    """Return the documents with their bodies, or None if cache lacks one that the response omits."""
+    history_id = response.cache_history_id
+    documents = []
+    received: list[tuple[Key, Body]] = []
+    messages = response.documents[:]
+    for message in messages:
+        action = message.cache_action
+        document_id = message.id
+        if action == read_pb2.CACHE_ACTION_LOAD:
+            if body := cache.load_body((history_id, document_id, message.written_generation)):
+                properties = (
+                    decode_struct(Struct.FromString(body.encoded_properties)) if body.encoded_properties else {}
+                )
+                documents.append(
+                    Document(document_id, message.score, body.text, _decode_labels(body.labels), properties)
+                )
+            continue
+        has_properties = message.HasField("properties")
+        properties = decode_struct(message.properties) if has_properties else {}
+        text = message.text
+        labels = message.labels[:]
+        documents.append(
+            Document(document_id, message.score, text, _decode_labels(labels), properties, message.owner_id)
+        )
+        if action == read_pb2.CACHE_ACTION_STORE:
+            body = Body(text, labels, message.properties.SerializeToString() if has_properties else b"")
+            received.append(((history_id, document_id, message.written_generation), body))
+    if received:
+        cache.store_bodies(received)
+    return documents if len(documents) == len(messages) else None
+
+
+def _decode_labels(labels: list[str]) -> dict[str, list[str]]:
+    values_by_name: dict[str, list[str]] = {}
+    for label in labels:
         name, _, value = label.partition("=")
-        if name in labels:
-            labels[name].append(value)
+        if name in values_by_name:
+            values_by_name[name].append(value)
         else:
-            labels[name] = [value]
-    properties = decode_struct(document.properties) if document.HasField("properties") else {}
-    return Document(document.id, document.score, document.text, labels, properties, document.owner_id)
+            values_by_name[name] = [value]
+    return values_by_name

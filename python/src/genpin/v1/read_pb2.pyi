@@ -12,6 +12,12 @@ from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class CacheAction(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    CACHE_ACTION_UNSPECIFIED: _ClassVar[CacheAction]
+    CACHE_ACTION_STORE: _ClassVar[CacheAction]
+    CACHE_ACTION_LOAD: _ClassVar[CacheAction]
+
 class Operator(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
     OPERATOR_UNSPECIFIED: _ClassVar[Operator]
@@ -28,6 +34,9 @@ class ValueType(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     VALUE_TYPE_TEXT: _ClassVar[ValueType]
     VALUE_TYPE_NUMBER: _ClassVar[ValueType]
     VALUE_TYPE_TIME: _ClassVar[ValueType]
+CACHE_ACTION_UNSPECIFIED: CacheAction
+CACHE_ACTION_STORE: CacheAction
+CACHE_ACTION_LOAD: CacheAction
 OPERATOR_UNSPECIFIED: Operator
 OPERATOR_EQUAL: Operator
 OPERATOR_LESS_THAN: Operator
@@ -41,20 +50,34 @@ VALUE_TYPE_NUMBER: ValueType
 VALUE_TYPE_TIME: ValueType
 
 class GetContextRequest(_message.Message):
-    __slots__ = ("features", "walk", "documents", "session_token", "lease_token", "max_staleness")
+    __slots__ = ("features", "walk", "documents", "session_token", "lease_token", "max_staleness", "document_cache")
     FEATURES_FIELD_NUMBER: _ClassVar[int]
     WALK_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
     SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
     LEASE_TOKEN_FIELD_NUMBER: _ClassVar[int]
     MAX_STALENESS_FIELD_NUMBER: _ClassVar[int]
+    DOCUMENT_CACHE_FIELD_NUMBER: _ClassVar[int]
     features: FeatureQuery
     walk: WalkQuery
     documents: DocumentQuery
     session_token: str
     lease_token: str
     max_staleness: _duration_pb2.Duration
-    def __init__(self, features: _Optional[_Union[FeatureQuery, _Mapping]] = ..., walk: _Optional[_Union[WalkQuery, _Mapping]] = ..., documents: _Optional[_Union[DocumentQuery, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., max_staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ...) -> None: ...
+    document_cache: DocumentCache
+    def __init__(self, features: _Optional[_Union[FeatureQuery, _Mapping]] = ..., walk: _Optional[_Union[WalkQuery, _Mapping]] = ..., documents: _Optional[_Union[DocumentQuery, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., max_staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., document_cache: _Optional[_Union[DocumentCache, _Mapping]] = ...) -> None: ...
+
+class DocumentCache(_message.Message):
+    __slots__ = ("id", "epoch", "oldest_epoch", "needs_all_bodies")
+    ID_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    OLDEST_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    NEEDS_ALL_BODIES_FIELD_NUMBER: _ClassVar[int]
+    id: int
+    epoch: int
+    oldest_epoch: int
+    needs_all_bodies: bool
+    def __init__(self, id: _Optional[int] = ..., epoch: _Optional[int] = ..., oldest_epoch: _Optional[int] = ..., needs_all_bodies: bool = ...) -> None: ...
 
 class FeatureQuery(_message.Message):
     __slots__ = ("entity_id", "groups", "packed", "entities")
@@ -191,7 +214,7 @@ class WalkProperty(_message.Message):
     def __init__(self, hop: _Optional[int] = ..., property: _Optional[str] = ...) -> None: ...
 
 class GetContextResponse(_message.Message):
-    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents", "invalid_document_count", "has_applied_predicates", "keys", "missing_vector_count")
+    __slots__ = ("generation", "staleness", "session_token", "lease_token", "lease_duration", "publication_blocker", "features", "walk", "documents", "invalid_document_count", "has_applied_predicates", "keys", "cache_history_id", "missing_vector_count")
     GENERATION_FIELD_NUMBER: _ClassVar[int]
     STALENESS_FIELD_NUMBER: _ClassVar[int]
     SESSION_TOKEN_FIELD_NUMBER: _ClassVar[int]
@@ -204,6 +227,7 @@ class GetContextResponse(_message.Message):
     INVALID_DOCUMENT_COUNT_FIELD_NUMBER: _ClassVar[int]
     HAS_APPLIED_PREDICATES_FIELD_NUMBER: _ClassVar[int]
     KEYS_FIELD_NUMBER: _ClassVar[int]
+    CACHE_HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     MISSING_VECTOR_COUNT_FIELD_NUMBER: _ClassVar[int]
     generation: int
     staleness: _duration_pb2.Duration
@@ -217,8 +241,9 @@ class GetContextResponse(_message.Message):
     invalid_document_count: int
     has_applied_predicates: bool
     keys: _containers.RepeatedCompositeFieldContainer[ResolvedKey]
+    cache_history_id: int
     missing_vector_count: int
-    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ..., has_applied_predicates: bool = ..., keys: _Optional[_Iterable[_Union[ResolvedKey, _Mapping]]] = ..., missing_vector_count: _Optional[int] = ...) -> None: ...
+    def __init__(self, generation: _Optional[int] = ..., staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., lease_duration: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., publication_blocker: _Optional[_Union[_common_pb2.PublicationBlocker, _Mapping]] = ..., features: _Optional[_Iterable[_Union[FeatureGroup, _Mapping]]] = ..., walk: _Optional[_Union[Walk, _Mapping]] = ..., documents: _Optional[_Iterable[_Union[Document, _Mapping]]] = ..., invalid_document_count: _Optional[int] = ..., has_applied_predicates: bool = ..., keys: _Optional[_Iterable[_Union[ResolvedKey, _Mapping]]] = ..., cache_history_id: _Optional[int] = ..., missing_vector_count: _Optional[int] = ...) -> None: ...
 
 class FeatureGroup(_message.Message):
     __slots__ = ("name", "written_generation", "values", "packed_row", "history_id", "term", "schema_generation", "entity_id")
@@ -277,7 +302,7 @@ class Node(_message.Message):
     def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., type: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ...) -> None: ...
 
 class Document(_message.Message):
-    __slots__ = ("id", "written_generation", "score", "labels", "text", "properties", "owner_id")
+    __slots__ = ("id", "written_generation", "score", "labels", "text", "properties", "owner_id", "cache_action")
     ID_FIELD_NUMBER: _ClassVar[int]
     WRITTEN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SCORE_FIELD_NUMBER: _ClassVar[int]
@@ -285,6 +310,7 @@ class Document(_message.Message):
     TEXT_FIELD_NUMBER: _ClassVar[int]
     PROPERTIES_FIELD_NUMBER: _ClassVar[int]
     OWNER_ID_FIELD_NUMBER: _ClassVar[int]
+    CACHE_ACTION_FIELD_NUMBER: _ClassVar[int]
     id: str
     written_generation: int
     score: float
@@ -292,7 +318,8 @@ class Document(_message.Message):
     text: str
     properties: _struct_pb2.Struct
     owner_id: str
-    def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., score: _Optional[float] = ..., labels: _Optional[_Iterable[str]] = ..., text: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., owner_id: _Optional[str] = ...) -> None: ...
+    cache_action: CacheAction
+    def __init__(self, id: _Optional[str] = ..., written_generation: _Optional[int] = ..., score: _Optional[float] = ..., labels: _Optional[_Iterable[str]] = ..., text: _Optional[str] = ..., properties: _Optional[_Union[_struct_pb2.Struct, _Mapping]] = ..., owner_id: _Optional[str] = ..., cache_action: _Optional[_Union[CacheAction, str]] = ...) -> None: ...
 
 class ContextRequestBatch(_message.Message):
     __slots__ = ("requests",)
