@@ -75,6 +75,7 @@ type reader struct {
 	control        *control.Reader
 	controlPermits chan struct{}
 	inFlight       sync.WaitGroup
+	answerBytes    atomic.Int64
 
 	isErrorExpected atomic.Pointer[func(Outcome) bool]
 	observer        atomic.Pointer[func(Outcome)]
@@ -132,6 +133,7 @@ func (s *sentRead) handleResponse(encodedResponse []byte, err error) {
 	defer sentReadPool.Put(s)
 	outcome := Outcome{Read: s.read, Lease: s.read.Lease}
 	if err == nil {
+		r.answerBytes.Add(int64(len(encodedResponse)))
 		outcome.Answer, outcome.Lease.Lease = r.run.checker.RecordAnswer(&s.checked, encodedResponse)
 		r.run.writer.recordPublication(s.read.Site, outcome.Answer.Generation)
 	} else {
@@ -143,6 +145,11 @@ func (s *sentRead) handleResponse(encodedResponse []byte, err error) {
 		r.sendNextPage(outcome)
 	}
 	s.onOutcome(outcome)
+}
+
+// countReceivedBytes returns a counter of the responses' bytes, without those that the document cache has added.
+func (r *reader) countReceivedBytes() int64 {
+	return r.answerBytes.Load() - client.DefaultDocumentCache.GetStatistics().SavedBytes
 }
 
 // sendReads sends reads together, through a random client of a site.

@@ -19,16 +19,18 @@ const (
 
 // workerResult is one worker's share of a Result.
 type workerResult struct {
-	StartTime     time.Time
-	Duration      time.Duration
-	Timeline      stats.Timeline
-	Errors        map[string]ErrorSummary
-	Report        check.Report
-	ReadBackCount int
-	RoundTrips    stats.Histogram
-	GeneratorCPU  time.Duration
-	StealTime     time.Duration
-	Failures      []string
+	StartTime         time.Time
+	Duration          time.Duration
+	Timeline          stats.Timeline
+	Errors            map[string]ErrorSummary
+	Report            check.Report
+	ReadBackCount     int
+	RoundTrips        stats.Histogram
+	ReceivedBytes     int64
+	RepeatedReadCount int64
+	GeneratorCPU      time.Duration
+	StealTime         time.Duration
+	Failures          []string
 	// SiteReads is by index in Step.Sites, and ClientLinkBytes by receiving site.
 	SiteReads       []stats.SiteReads
 	ClientLinkBytes map[string]float64
@@ -98,6 +100,8 @@ type Result struct {
 	UnexpectedErrorCount int     `json:"unexpected_error_count"`
 	WarmUpErrorCount     int     `json:"warm_up_error_count"`
 	LongestReadGapMs     float64 `json:"longest_read_gap_ms"`
+	AnswerBytesPerRead   int64   `json:"answer_bytes_per_read"`
+	RepeatedReadCount    int64   `json:"repeated_read_count"`
 	ServerCores          float64 `json:"server_cores"`
 	StealCores           float64 `json:"steal_cores"`
 	CPUMicrosPerRead     float64 `json:"cpu_us_per_read"`
@@ -131,15 +135,18 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 	result.StoreSizes = first.Usage.Stores
 	maps.Copy(result.Figures, first.Figures)
 	var (
-		timeline     stats.Timeline
-		roundTrips   stats.Histogram
-		generatorCPU time.Duration
-		mixedCount   int
+		timeline      stats.Timeline
+		roundTrips    stats.Histogram
+		generatorCPU  time.Duration
+		mixedCount    int
+		receivedBytes int64
 	)
 	for _, share := range shares {
 		timeline.Merge(&share.Timeline)
 		roundTrips.Merge(&share.RoundTrips)
 		generatorCPU += share.GeneratorCPU
+		receivedBytes += share.ReceivedBytes
+		result.RepeatedReadCount += share.RepeatedReadCount
 		result.StealCores = max(result.StealCores, round(share.StealTime.Seconds()/seconds))
 		mixedCount += share.Report.MixedCount
 		result.addFindings(share)
@@ -154,6 +161,7 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 	result.SlowestReadMs, result.LongestReadGapMs = stats.ToMilliseconds(total.Reads.Max), stats.ToMilliseconds(total.LongestReadGap)
 	result.ErrorCount, result.UnexpectedErrorCount, result.WarmUpErrorCount = total.ErrorCount, total.UnexpectedErrorCount, timeline.WarmUp.ErrorCount
 	result.ScheduleLagP99Ms, result.RoundTripP99Ms = getQuantileMs(&total.ScheduleLag, 0.99), getQuantileMs(&roundTrips, 0.99)
+	result.AnswerBytesPerRead = receivedBytes / max(int64(total.Reads.GetFiniteCount()), 1)
 	result.GeneratorCores = round(generatorCPU.Seconds() / seconds)
 	result.IsValid = total.ScheduleLag.GetQuantile(0.99) <= maxScheduleLag
 	s.addSiteFigures(result, shares)

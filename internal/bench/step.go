@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/bench/control"
 	"github.com/bilmora/genpin/internal/bench/mesh"
 	"github.com/bilmora/genpin/internal/bench/source"
@@ -150,6 +151,8 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	s.share.StartTime = time.Now()
 	startCPU := getProcessCPUTime()
 	startSteal := getStealTime()
+	startReceivedBytes := s.reader.countReceivedBytes()
+	startRepeatedCount := client.DefaultDocumentCache.GetStatistics().RepeatedReadCount
 	startLinkBytes := s.countClientLinkBytes()
 	untilStop, cancel := context.WithCancel(ctx)
 	var tasks sync.WaitGroup
@@ -173,6 +176,8 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	}
 	return func() {
 		s.share.GeneratorCPU = getProcessCPUTime() - startCPU
+		s.share.ReceivedBytes = s.reader.countReceivedBytes() - startReceivedBytes
+		s.share.RepeatedReadCount = client.DefaultDocumentCache.GetStatistics().RepeatedReadCount - startRepeatedCount
 		s.share.StealTime = getStealTime() - startSteal
 		s.share.ClientLinkBytes = s.countClientLinkBytes()
 		for site, byteCount := range startLinkBytes {
