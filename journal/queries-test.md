@@ -75,4 +75,4 @@ far behind.
   cause is that this index, of 4 dimensions, has no trained layout and so no minor merges.
 - The marks of a dropped feature group are still listed and counted, until `delete_features` removes them, so
   `GenpinInvalidItems` keeps firing. A store counts marks without the schema, and would need a count for each group in every
-  engine and adapter. Leaving them out of the list alone would hide what the operator has to delete.
+  engine and adapter. Leaving them out of the list alone would hide what the operator has to delete. `genpin invalid --delete-dropped` deletes them.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"maps"
@@ -14,10 +15,13 @@ import (
 	"github.com/bilmora/genpin/internal/schema"
 )
 
+const deletionsPerTransaction = 1000
+
 var allStores = []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT}
 
 func newInvalidCommand() *cobra.Command {
-	return newClientCommand(&cobra.Command{
+	var deletesDropped bool
+	command := newClientCommand(&cobra.Command{
 		Use:   "invalid",
 		Short: "List the items that are marked as invalid, with their rows and causes",
 		Long: `List the items that are marked as invalid. Correct or delete an item's row in the source to remove its mark.
@@ -25,11 +29,47 @@ The command reads every store that has a mark, so --timeout does not limit it.`,
 		Args: cobra.NoArgs,
 	}, func(invocation *invocation) error {
 		marks, err := listMarks(invocation)
+		if err == nil && deletesDropped {
+			marks, err = deleteDroppedMarks(invocation, marks)
+		}
 		if err != nil {
 			return err
 		}
 		return printResult(invocation.command, &genpinv1.ListItemsResponse{Marks: marks}, writeMarks)
 	})
+	command.Flags().BoolVar(&deletesDropped, "delete-dropped", false, "first delete the invalid items of dropped feature groups")
+	return command
+}
+
+// deleteDroppedMarks deletes the marked rows of dropped groups, and returns the other marks. Nothing else can be
+// written to such a row, so the deletion cannot remove a correction.
+func deleteDroppedMarks(invocation *invocation, marks []*genpinv1.MarkInvalid) (remaining []*genpinv1.MarkInvalid, err error) {
+	current, err := callWithTimeout(invocation, invocation.client.GetOutboxSchema)
+	if err != nil {
+		return nil, err
+	}
+	isDropped := map[string]bool{}
+	for _, group := range current.FeatureGroups {
+		isDropped[group.Name] = group.EndGeneration != 0
+	}
+	var events []*genpinv1.Event
+	for _, mark := range marks {
+		if mark.Store != genpinv1.Store_STORE_FEATURE || !isDropped[mark.Item.GetGroup()] {
+			remaining = append(remaining, mark)
+			continue
+		}
+		deletion := &genpinv1.DeleteFeatures{EntityId: mark.Item.Id, Group: mark.Item.Group}
+		events = append(events, &genpinv1.Event{Change: &genpinv1.Event_DeleteFeatures{DeleteFeatures: deletion}})
+	}
+	for transaction := range slices.Chunk(events, deletionsPerTransaction) {
+		_, err := callWithTimeout(invocation, func(ctx context.Context) (*genpinv1.AppendResponse, error) {
+			return invocation.client.Append(ctx, transaction...)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("delete the invalid items of dropped groups; the command can be repeated: %w", err)
+		}
+	}
+	return remaining, nil
 }
 
 // listMarks returns the marks of the published generation or of a later one, ordered by item.

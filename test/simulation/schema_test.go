@@ -193,3 +193,22 @@ func TestDroppedValuesAreHiddenFromLaterGenerations(t *testing.T) {
 		s.requireRow(s.publishRow("plan", "added"), "plan", "added")
 	})
 }
+
+func TestInvalidItemsOfADroppedGroupCanBeDeleted(t *testing.T) {
+	runSchemaTest(t, func(s schemaTest) {
+		for _, group := range []string{"dropped", "kept"} {
+			s.saveRow(group, "count")
+			item := &genpinv1.Item{Id: "ann", Group: group}
+			mark := &genpinv1.MarkInvalid{Store: genpinv1.Store_STORE_FEATURE, Item: item, Cause: "not a number"}
+			_, err := s.Client.Append(s.T.Context(), &genpinv1.Event{Change: &genpinv1.Event_MarkInvalid{MarkInvalid: mark}})
+			require.NoError(s.T, err)
+		}
+		s.WaitForOutput("schema drop-group dropped", "", "dropped at generation")
+		s.WaitForOutput("status", "", "2 in the feature store")
+		output, err := s.RunCommand("invalid --delete-dropped", "")
+		require.NoError(s.T, err)
+		require.Contains(s.T, output, "ann kept")
+		require.NotContains(s.T, output, "ann dropped")
+		s.WaitForOutput("status", "", "1 in the feature store")
+	})
+}
