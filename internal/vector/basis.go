@@ -47,7 +47,7 @@ type basis struct {
 	headCount int
 	// directions has the m head directions, then u, then padding.
 	directions matrix
-	mixer      mixer
+	mixer      kernel.Mixer
 	// survivorShare is the share of the rows that passed the tile bound in training.
 	survivorShare float64
 	// tailSlack and remainderSlack exceed the rounding errors of the two bounds, for unit vectors.
@@ -75,9 +75,9 @@ func newBasis(s *space, directions matrix, headCount int, survivorShare float64)
 	coordinateError := float64(s.width/kernel.MatrixColumnPadding+6) * float32Epsilon
 	splitError := coordinateError * math.Sqrt(float64(headCount+1))
 	return &basis{
-		space: s, headCount: headCount, directions: directions, mixer: newMixer(s.width), survivorShare: survivorShare,
+		space: s, headCount: headCount, directions: directions, mixer: kernel.NewMixer(s.width), survivorShare: survivorShare,
 		tailSlack:      5*splitError + 2*gramError + 2*roundingSlack,
-		remainderSlack: 3*coordinateError + gramError + 2*mixingError + roundingSlack,
+		remainderSlack: 3*coordinateError + gramError + 2*kernel.MixingError + roundingSlack,
 	}
 }
 
@@ -131,7 +131,7 @@ func (b *basis) prepareRemainder(unit []float32, common float32, remainder *oper
 	for i, value := range b.directions.getRow(b.headCount) {
 		unit[i] -= common * value
 	}
-	b.mixer.mixElements(unit)
+	b.mixer.MixElements(unit)
 	largest := remainder.widen(b.kernels, unit)
 	remainder.quantize(b.kernels, float64(limit)/max(float64(largest), minRemainderElement))
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"unsafe"
 
@@ -73,7 +72,7 @@ func (c *collector) offer(upperBound float32, record RecordID) {
 func (c *collector) rerankCandidates(maxDeferredCount int) {
 	remaining := c.candidates
 	for round := 0; ; round++ {
-		remaining = remaining[:partitionCandidates(remaining, newCandidate(c.threshold, 0))]
+		remaining = remaining[:kernel.PartitionKeys(remaining, newCandidate(c.threshold, 0))]
 		if len(remaining) == 0 || round > 0 && len(remaining) <= maxDeferredCount && len(c.best) == c.k {
 			break
 		}
@@ -82,7 +81,7 @@ func (c *collector) rerankCandidates(maxDeferredCount int) {
 			// The threshold excludes too few, as among duplicates or deleted rows, so selecting more finely is wasted.
 			count, maxDeferredCount = min(count<<round, len(remaining)), 0
 		}
-		selectHighest(remaining, count)
+		kernel.SelectHighestKeys(remaining, count)
 		c.scoreCandidates(remaining[:count])
 		c.raiseThreshold()
 		remaining = remaining[count:]
@@ -108,34 +107,6 @@ func (c *collector) scoreCandidates(candidates []candidate) {
 		}
 		if header := records.getHeader(RecordID(candidates[i])); header.isVisible(c.generation) && slices.Contains(c.shardIDs, header.shardID) {
 			c.add(scoredRow{c.index.computeScore(c.query, records.getVector(header), header.norm), RecordID(candidates[i])})
-		}
-	}
-}
-
-// partitionCandidates moves the candidates that are at least pivot to the front, without a branch, and returns their count.
-func partitionCandidates(candidates []candidate, pivot candidate) (count int) {
-	for i, value := range candidates {
-		candidates[i], candidates[count] = candidates[count], value
-		_, isBelow := bits.Sub64(uint64(value), uint64(pivot), 0)
-		count += int(1 - isBelow)
-	}
-	return count
-}
-
-// selectHighest moves the count highest of distinct candidates to the front.
-func selectHighest(candidates []candidate, count int) {
-	for count > 0 && count < len(candidates) {
-		// The pivot exceeds the lowest candidate, so both sides are nonempty.
-		a, b, c := candidates[0], candidates[len(candidates)/2], candidates[len(candidates)-1]
-		pivot := max(min(a, b), min(max(a, b), c))
-		if len(candidates) == 2 {
-			pivot = max(a, b)
-		}
-		higherCount := partitionCandidates(candidates, pivot)
-		if higherCount > count {
-			candidates = candidates[:higherCount]
-		} else {
-			candidates, count = candidates[higherCount:], count-higherCount
 		}
 	}
 }
@@ -204,18 +175,22 @@ func (c *collector) sortBest() {
 	c.candidates = keys
 }
 
-// buildHits returns the result. The collector cannot be used afterwards.
-func (c *collector) buildHits(payloads *PayloadRule, memory *HitBuffer) []Hit {
+// rankRows ends an exact search. It leaves the result in c.best.
+func (c *collector) rankRows() {
 	c.rerankCandidates(0)
-	records := c.index.records
 	// A header may have left the cache since its row was scored.
 	for _, row := range c.best {
-		kernel.Prefetch(unsafe.Pointer(records.getHeader(row.record)), 1)
+		kernel.Prefetch(unsafe.Pointer(c.index.records.getHeader(row.record)), 1)
 	}
+	c.sortBest()
+}
+
+// copyHits returns the rows of c.best.
+func (c *collector) copyHits(payloads *PayloadRule, memory *HitBuffer) []Hit {
+	records := c.index.records
 	memory.hits = resizeSlice(memory.hits, len(c.best))
 	kernel.PrefetchSlice(memory.hits)
 	kernel.PrefetchSlice(memory.bytes)
-	c.sortBest()
 	totalBytes := 0
 	for i, row := range c.best {
 		header := records.getHeader(row.record)

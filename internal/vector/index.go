@@ -61,6 +61,14 @@ type Index struct {
 	passes   sync.Pool
 	searches sync.Pool
 	scanners sync.Pool
+
+	// approximates is immutable, and is replaced under RecordStore.mutex.
+	approximates        atomic.Pointer[[]*ApproximateIndex]
+	approximateSearches sync.Pool
+	// locations grows under mutex. lastSerial is the serial number of the newest segment.
+	locations  locationTable
+	lastSerial atomic.Uint32
+
 	// weakShare holds the float64 bits of a moving average of the share of queries that are weak (see search.isWeak).
 	weakShare atomic.Uint64
 
@@ -132,6 +140,7 @@ func NewIndex(records *RecordStore) *Index {
 	x := &Index{
 		space:         records.space,
 		records:       records,
+		locations:     newLocationTable(),
 		startTime:     time.Now(),
 		mergeRequest:  make(chan struct{}, 1),
 		awaitedMerges: make(chan chan struct{}),
@@ -142,6 +151,8 @@ func NewIndex(records *RecordStore) *Index {
 	x.passes.New = func() any { return &pass{index: x} }
 	x.searches.New = func() any { return x.newSearch() }
 	x.scanners.New = func() any { return x.newScanner() }
+	x.approximateSearches.New = func() any { return new(approximateSearch) }
+	x.approximates.Store(new([]*ApproximateIndex))
 	ctx, cancel := context.WithCancel(context.Background())
 	x.stopMerging = cancel
 	x.mergingStopped = ctx.Done()
@@ -162,15 +173,25 @@ func (s *space) validateVector(vector []float32) error {
 	return nil
 }
 
-// addRecord implements recordObserver.
-func (x *Index) addRecord(record RecordID, labels [][]byte, properties []byte) error {
+// admitRecord implements recordObserver.
+func (x *Index) admitRecord(record RecordID) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	if x.mergeError != nil {
 		return x.mergeError
 	}
+	return x.locations.Grow(int(record) + 1)
+}
+
+// addRecord implements recordObserver.
+func (x *Index) addRecord(record RecordID, labels [][]byte, properties []byte, encoded *encodedVector) error {
+	// An approximate search may read the codes of any row of a segment, so those come first.
+	entryError := x.addEntries(record, encoded)
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	if x.openTail == nil || x.openTail.rowCount.Load() == tailCapacity {
 		x.openTail = newTailSegment(x.stride, findHighestFloor(x.records.shards))
+		x.numberSegment(x.openTail)
 		x.viewMutex.Lock()
 		x.view.segments = append(x.view.segments, x.openTail)
 		x.viewMutex.Unlock()
@@ -179,8 +200,9 @@ func (x *Index) addRecord(record RecordID, labels [][]byte, properties []byte) e
 	header := x.records.getHeader(record)
 	x.insertion.prepare(x.kernels, x.records.getVector(header), math.MaxInt8)
 	x.openTail.appendRow(record, header.created, &x.insertion, x.computeRowScale(&x.insertion), labels, properties)
+	x.locations.moveRecord(x.openTail, x.openTail.rowCount.Load()-1)
 	x.recordChanges(1)
-	return nil
+	return entryError
 }
 
 // noteChanges implements recordObserver.
@@ -205,7 +227,10 @@ func (x *Index) pinView() (view, error) {
 func (x *Index) countBytes() int {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	byteCount := len(x.view.getTails()) * tailCapacity * x.stride
+	byteCount := len(x.view.getTails())*tailCapacity*x.stride + x.locations.CountBytes()
+	for _, approximate := range x.listApproximates() {
+		byteCount += approximate.rows.CountBytes()
+	}
 	for _, member := range x.view.sorted {
 		byteCount += member.arena.Size()
 	}
@@ -224,8 +249,12 @@ func (x *Index) close() {
 	x.mergeMutex.Lock()
 	defer x.mergeMutex.Unlock()
 	x.view.readers.Wait()
+	for _, approximate := range x.listApproximates() {
+		approximate.Close()
+	}
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	releaseSegments(x.view.sorted)
+	x.locations.Release()
 	x.spareMemory.Trim(0)
 }

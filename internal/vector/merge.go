@@ -162,9 +162,7 @@ func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 	result, err := x.buildSegments(ctx, sources, baseGeneration, kind)
 	if err != nil {
 		if ctx.Err() == nil {
-			x.mutex.Lock()
-			x.mergeError = fmt.Errorf("merge vector segments: %w", err)
-			x.mutex.Unlock()
+			x.setMergeError(err)
 		}
 		return err
 	}
@@ -174,6 +172,12 @@ func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 	}
 	x.finishMerge(sources, result)
 	return nil
+}
+
+func (x *Index) setMergeError(err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.mergeError = fmt.Errorf("merge vector segments: %w", err)
 }
 
 // beginMerge returns segments that no longer change, and the base generation of their successors.
@@ -193,6 +197,9 @@ func (x *Index) beginMerge(kind mergeKind) (view, uint64, error) {
 
 // finishMerge replaces sources by result, and frees what the searches of sources were still using.
 func (x *Index) finishMerge(sources view, result mergeResult) {
+	for _, built := range subtractSegments(result.sorted, sources.sorted) {
+		x.numberSegment(&built.segment)
+	}
 	x.mutex.Lock()
 	x.viewMutex.Lock()
 	x.view, x.mergeError = newView(result.sorted, x.view.segments[len(sources.segments):]), nil
@@ -200,5 +207,12 @@ func (x *Index) finishMerge(sources view, result mergeResult) {
 	x.mutex.Unlock()
 	sources.readers.Wait()
 	releaseSegments(subtractSegments(sources.sorted, result.sorted))
+	for _, approximate := range x.listApproximates() {
+		if err := approximate.removeRecords(result.dropped); err != nil {
+			// Some entries still refer to the records, so they are never reused.
+			result.dropped = nil
+			x.setMergeError(err)
+		}
+	}
 	x.records.reclaim(x.mergingExpiredCount, result.dropped)
 }

@@ -169,6 +169,6 @@ func (s *scanner) estimatePivot(values []float32, k int) float32 {
 		s.sample = append(s.sample, newCandidate(values[i], RecordID(i)))
 	}
 	count := min(2*k/samplePeriod+2, len(s.sample))
-	selectHighest(s.sample, count)
+	kernel.SelectHighestKeys(s.sample, count)
 	return values[RecordID(slices.Min(s.sample[:count]))]
 }

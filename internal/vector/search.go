@@ -153,8 +153,8 @@ func (x *Index) beginSearch(query *Query) (*search, error) {
 	if err := x.validateVector(query.Vector); err != nil {
 		return nil, err
 	}
-	if query.Approximate != nil && query.Approximate.isClosed.Load() {
-		return nil, ErrClosed
+	if err := x.validateApproximation(query); err != nil {
+		return nil, err
 	}
 	s := x.searches.Get().(*search)
 	copy(s.padded, query.Vector)
@@ -198,15 +198,20 @@ func (x *Index) searchView(pinned view, queries []Query, parallelize Parallelize
 		s.isWeak = false
 		s.fullScanCost = fullScanCost
 		s.result = &results[i]
-		p.searches = append(p.searches, s)
+		if !x.trySearchApproximately(s, &p.view) {
+			p.searches = append(p.searches, s)
+		}
 	}
-	p.run(parallelize)
+	if len(p.searches) > 0 {
+		p.run(parallelize)
+	}
 	for _, s := range p.searches {
 		// The floor keeps the average from becoming subnormal.
 		weakShare = max(weakShare*(1-weakShareGain), 1e-9)
 		if s.isWeak {
 			weakShare += weakShareGain
 		}
+		s.rankRows()
 		x.finishSearch(s)
 	}
 	x.weakShare.Store(math.Float64bits(weakShare))
@@ -216,16 +221,20 @@ func (x *Index) searchView(pinned view, queries []Query, parallelize Parallelize
 	return results
 }
 
-// finishSearch sets the result of s, and releases s.
+// finishSearch sets the result of s from s.best, which is sorted, and releases s.
 func (x *Index) finishSearch(s *search) {
 	buffer := s.request.Buffer
 	if buffer == nil {
 		buffer = new(HitBuffer)
 	}
 	s.result.Payloads = s.request.Payloads
-	s.result.Hits = s.buildHits(&s.result.Payloads, buffer)
+	s.result.Hits = s.copyHits(&s.result.Payloads, buffer)
 	// Rows that expired during the search may be missing, so the floors are checked after it.
 	s.result.checkShards(s.request)
+	x.releaseSearch(s)
+}
+
+func (x *Index) releaseSearch(s *search) {
 	s.result = nil
 	s.request = nil
 	clear(s.filters)

@@ -22,11 +22,15 @@ type Searcher interface {
 	BuildDefinition(ctx context.Context, encoded []byte) (*ApproximateIndex, error)
 }
 
-// recordObserver is the side of a Searcher that its RecordStore calls. The methods other than close are called under
-// RecordStore.mutex.
+// recordObserver is the side of a Searcher that its RecordStore calls. The methods other than encodeVector and close
+// are called under RecordStore.mutex.
 type recordObserver interface {
-	// addRecord makes a complete, live record searchable. After an error the searcher does not refer to it.
-	addRecord(record RecordID, labels [][]byte, properties []byte) error
+	// encodeVector does the work of an insert that needs no lock, for addRecord.
+	encodeVector(vector []float32, encoded *encodedVector)
+	// admitRecord precedes addRecord. After an error the searcher does not refer to the record.
+	admitRecord(record RecordID) error
+	// addRecord makes a complete, live record searchable. After an error the record must expire.
+	addRecord(record RecordID, labels [][]byte, properties []byte, encoded *encodedVector) error
 	// noteChanges reports that count rows were deleted or have expired.
 	noteChanges(count int)
 	// countBytes returns the memory of the searcher's own structures.

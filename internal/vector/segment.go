@@ -21,6 +21,8 @@ func (s span) countRows() int { return int(s.end - s.start) }
 // segment is an append-only array of quantized rows. codes and scales extend
 // at least kernel.BlockRows beyond every row, so a kernel may start at any row.
 type segment struct {
+	// serial tells the segment from the others of any view.
+	serial uint32
 	codes  []byte
 	scales []kernel.RowScale
 	rows   []rowSummary

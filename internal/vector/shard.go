@@ -71,6 +71,9 @@ func (s *Shard) Insert(row Row) (RecordID, error) {
 	if err := r.space.validateVector(row.Vector); err != nil {
 		return 0, err
 	}
+	encoded := encodedVectors.Get().(*encodedVector)
+	defer encodedVectors.Put(encoded)
+	r.searcher.encodeVector(row.Vector, encoded)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if !s.isOpenLocked() {
@@ -87,11 +90,15 @@ func (s *Shard) Insert(row Row) (RecordID, error) {
 	header.shardID = s.id
 	header.created = row.Created
 	header.norm = r.widened.norm
-	header.deleted.Store(notDeleted)
-	if err := r.searcher.addRecord(record, row.Labels, row.Properties); err != nil {
+	if err := r.searcher.admitRecord(record); err != nil {
 		header.deleted.Store(expired)
 		r.freeBlocks([]RecordID{record})
 		r.freeRecords = append(r.freeRecords, record)
+		return 0, err
+	}
+	header.deleted.Store(notDeleted)
+	if err := r.searcher.addRecord(record, row.Labels, row.Properties, encoded); err != nil {
+		header.deleted.Store(expired)
 		return 0, err
 	}
 	s.statistics.LiveRowCount++

@@ -143,7 +143,7 @@ func (s *scanner) estimateRankedBound(bounds []int16, rank int) int {
 	for i, value := range scan.maxima {
 		s.sample = append(s.sample, newCandidate(float32(value), RecordID(i)))
 	}
-	selectHighest(s.sample, rank)
+	kernel.SelectHighestKeys(s.sample, rank)
 	return int(scan.maxima[RecordID(slices.Min(s.sample[:rank]))])
 }
 

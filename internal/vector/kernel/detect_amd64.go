@@ -18,6 +18,7 @@ func detectAcceleratedSets() []*Set {
 		scoreRows: scoreRowsAVX2, scorePanel: scorePanelAVX2, projectRows: projectRowsAVX2, quantizeAlignments: quantizeAlignmentsAVX2,
 		selectClusters: selectClustersAVX2, listGroups: listGroupsAVX2, screenSketches: screenSketchesAVX2,
 		prefetchList: prefetchListAMD64, widen: widenAVX2, quantize: quantizeAVX2, subtractCenter: subtractCenterAVX2, dotExact: dotExactAVX2,
+		multiplyCodes: multiplyCodesAVX2, scanEntries: scanEntriesAVX2,
 	}
 	if !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VL || !cpu.X86.HasAVX512DQ || !cpu.X86.HasAVX512VNNI {
 		return []*Set{&avx2}
@@ -27,6 +28,8 @@ func detectAcceleratedSets() []*Set {
 	vnni.scoreRows, vnni.scorePanel, vnni.projectRows, vnni.screenSketches = scoreRowsVNNI, scorePanelVNNI, projectRowsVNNI, screenSketchesAVX512
 	vnni.scorePanelPair = scorePanelPairVNNI
 	vnni.selectBounds = selectBoundsAVX512
+	vnni.multiplyCodes = multiplyCodesAVX512
+	vnni.scanEntries = scanEntriesAVX512
 	vnni.maxTileSum = math.MaxInt32
 	vnni.scoreTiles = []tileKernel{scoreTiles1VNNI, scoreTiles2VNNI, scoreTiles3VNNI, scoreTiles4VNNI, scoreTiles5VNNI, scoreTiles6VNNI, scoreTiles7VNNI, scoreTiles8VNNI}
 	return []*Set{&vnni, &avx2}

@@ -16,6 +16,12 @@ func scoreTilesARM64(tiles *byte, tileCount, stepCount int, queries *int32, boun
 //go:noescape
 func multiplyVectorARM64(products *float32, rowCount int, matrix *float32, stride int, vector *float32, length int)
 
+//go:noescape
+func multiplyCodesARM64(rows **int8, count int, query *int16, width int, products *int32)
+
+//go:noescape
+func scanEntriesARM64(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
+
 // detectAcceleratedSets returns the portable set with its dot products replaced. Its costs are estimates from instruction counts.
 func detectAcceleratedSets() []*Set {
 	if !cpu.ARM64.HasASIMDDP {
@@ -27,5 +33,7 @@ func detectAcceleratedSets() []*Set {
 	set.TileCost = 1.5
 	set.scoreTiles = []tileKernel{scoreTilesARM64}
 	set.multiplyVector = multiplyVectorARM64
+	set.multiplyCodes = multiplyCodesARM64
+	set.scanEntries = scanEntriesARM64
 	return []*Set{set}
 }

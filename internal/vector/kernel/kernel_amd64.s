@@ -5188,6 +5188,278 @@ columns:
 	VZEROUPPER
 	RET
 
+// func multiplyCodesAVX512(rows **int8, count int, query *int16, width int, products *int32)
+// Requires: AVX, AVX2, AVX512BW, AVX512F, MMX+
+TEXT ·multiplyCodesAVX512(SB), NOSPLIT, $0-40
+	MOVQ rows+0(FP), AX
+	MOVQ count+8(FP), CX
+	MOVQ query+16(FP), DX
+	MOVQ width+24(FP), BX
+	MOVQ products+32(FP), SI
+
+row:
+	MOVQ  (AX), DI
+	MOVQ  64(AX), R8
+	VPXOR X0, X0, X0
+	VPXOR X1, X1, X1
+	XORQ  R9, R9
+
+line:
+	PREFETCHT0    (R8)(R9*1)
+	VPMOVSXBW     (DI)(R9*1), Z2
+	VPMADDWD      (DX)(R9*2), Z2, Z3
+	VPMADDWD      Z2, Z2, Z2
+	VPADDD        Z3, Z0, Z0
+	VPADDD        Z2, Z1, Z1
+	VPMOVSXBW     32(DI)(R9*1), Z2
+	VPMADDWD      64(DX)(R9*2), Z2, Z3
+	VPMADDWD      Z2, Z2, Z2
+	VPADDD        Z3, Z0, Z0
+	VPADDD        Z2, Z1, Z1
+	ADDQ          $0x00000040, R9
+	CMPQ          R9, BX
+	JL            line
+	VEXTRACTI64X4 $0x01, Z0, Y2
+	VPADDD        Y2, Y0, Y0
+	VEXTRACTI64X4 $0x01, Z1, Y2
+	VPADDD        Y2, Y1, Y1
+	VPHADDD       Y1, Y0, Y0
+	VEXTRACTI128  $0x01, Y0, X1
+	VPADDD        X1, X0, X1
+	VPHADDD       X1, X1, X1
+	VMOVQ         X1, (SI)
+	ADDQ          $0x00000008, AX
+	ADDQ          $0x00000008, SI
+	DECQ          CX
+	JG            row
+	VZEROUPPER
+	RET
+
+// func multiplyCodesAVX2(rows **int8, count int, query *int16, width int, products *int32)
+// Requires: AVX, AVX2, MMX+
+TEXT ·multiplyCodesAVX2(SB), NOSPLIT, $0-40
+	MOVQ rows+0(FP), AX
+	MOVQ count+8(FP), CX
+	MOVQ query+16(FP), DX
+	MOVQ width+24(FP), BX
+	MOVQ products+32(FP), SI
+
+row:
+	MOVQ  (AX), DI
+	MOVQ  64(AX), R8
+	VPXOR X0, X0, X0
+	VPXOR X1, X1, X1
+	XORQ  R9, R9
+
+line:
+	PREFETCHT0   (R8)(R9*1)
+	VPMOVSXBW    (DI)(R9*1), Y2
+	VPMADDWD     (DX)(R9*2), Y2, Y3
+	VPMADDWD     Y2, Y2, Y2
+	VPADDD       Y3, Y0, Y0
+	VPADDD       Y2, Y1, Y1
+	VPMOVSXBW    16(DI)(R9*1), Y2
+	VPMADDWD     32(DX)(R9*2), Y2, Y3
+	VPMADDWD     Y2, Y2, Y2
+	VPADDD       Y3, Y0, Y0
+	VPADDD       Y2, Y1, Y1
+	VPMOVSXBW    32(DI)(R9*1), Y2
+	VPMADDWD     64(DX)(R9*2), Y2, Y3
+	VPMADDWD     Y2, Y2, Y2
+	VPADDD       Y3, Y0, Y0
+	VPADDD       Y2, Y1, Y1
+	VPMOVSXBW    48(DI)(R9*1), Y2
+	VPMADDWD     96(DX)(R9*2), Y2, Y3
+	VPMADDWD     Y2, Y2, Y2
+	VPADDD       Y3, Y0, Y0
+	VPADDD       Y2, Y1, Y1
+	ADDQ         $0x00000040, R9
+	CMPQ         R9, BX
+	JL           line
+	VPHADDD      Y1, Y0, Y0
+	VEXTRACTI128 $0x01, Y0, X1
+	VPADDD       X1, X0, X1
+	VPHADDD      X1, X1, X1
+	VMOVQ        X1, (SI)
+	ADDQ         $0x00000008, AX
+	ADDQ         $0x00000008, SI
+	DECQ         CX
+	JG           row
+	VZEROUPPER
+	RET
+
+// func scanEntriesAVX512(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
+// Requires: AVX, AVX2, AVX512BW, AVX512F, MMX+
+TEXT ·scanEntriesAVX512(SB), NOSPLIT, $0-48
+	MOVQ         tasks+0(FP), AX
+	MOVQ         count+8(FP), CX
+	MOVQ         tables+16(FP), DX
+	MOVQ         width+24(FP), BX
+	MOVQ         caps+40(FP), SI
+	ADDQ         BX, BX
+	MOVQ         $0x0000000f, DI
+	VMOVQ        DI, X0
+	VPBROADCASTB X0, Z0
+	VPBROADCASTW sumGain+32(FP), Y1
+
+	// slots has the numbers 1 to 16.
+	MOVQ      $0x0807060504030201, DI
+	VMOVQ     DI, X2
+	MOVQ      $0x100f0e0d0c0b0a09, DI
+	VPINSRQ   $0x01, DI, X2, X2
+	VPMOVZXBW X2, Y2
+
+block:
+	MOVQ       (AX), DI
+	MOVQ       64(AX), R8
+	PREFETCHT0 (R8)
+	PREFETCHT0 64(R8)
+	VPXOR      X3, X3, X3
+	VPXOR      X4, X4, X4
+	XORQ       R9, R9
+
+line:
+	PREFETCHT0    128(R8)(R9*1)
+	VMOVUPS       128(DI)(R9*1), Z5
+	VMOVUPS       (DX)(R9*2), Z7
+	VMOVUPS       64(DX)(R9*2), Z8
+	VPSRLW        $0x04, Z5, Z6
+	VPANDD        Z0, Z5, Z5
+	VPANDD        Z0, Z6, Z6
+	VPSHUFB       Z5, Z7, Z5
+	VPSHUFB       Z6, Z8, Z6
+	VPADDB        Z5, Z6, Z5
+	VPADDW        Z5, Z3, Z3
+	VPSRLW        $0x08, Z5, Z5
+	VPADDW        Z5, Z4, Z4
+	ADDQ          $0x00000040, R9
+	CMPQ          R9, BX
+	JL            line
+	VEXTRACTI64X4 $0x01, Z3, Y6
+	VPADDW        Y6, Y3, Y3
+	VEXTRACTI64X4 $0x01, Z4, Y6
+	VPADDW        Y6, Y4, Y4
+
+	// The even bytes are slots 0 to 7, and the odd ones slots 8 to 15.
+	VPSLLW       $0x08, Y4, Y6
+	VPSUBW       Y6, Y3, Y5
+	VPERM2I128   $0x21, Y4, Y5, Y6
+	VPBLENDD     $0xf0, Y4, Y5, Y5
+	VPADDW       Y6, Y5, Y5
+	VPMULLW      Y1, Y5, Y5
+	VPBROADCASTW 10(AX), Y6
+	VPADDW       Y6, Y5, Y5
+	VPMULHRSW    (DI), Y5, Y5
+	VPBROADCASTW 8(AX), Y6
+	VPMULHRSW    32(DI), Y6, Y6
+	VPADDW       Y6, Y5, Y5
+	VPBROADCASTW 12(AX), Y6
+	VPMINSW      Y6, Y5, Y5
+
+	// term becomes all ones in the unused slots, which are then set to the sign bit.
+	VPBROADCASTW 14(AX), Y6
+	VPCMPGTW     Y6, Y2, Y6
+	VPANDN       Y5, Y6, Y5
+	VPSLLW       $0x0f, Y6, Y6
+	VPOR         Y6, Y5, Y5
+	VMOVDQU      Y5, (SI)
+	ADDQ         $0x00000020, SI
+	ADDQ         $0x00000010, AX
+	DECQ         CX
+	JG           block
+	VZEROUPPER
+	RET
+
+// func scanEntriesAVX2(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
+// Requires: AVX, AVX2, MMX+
+TEXT ·scanEntriesAVX2(SB), NOSPLIT, $0-48
+	MOVQ         tasks+0(FP), AX
+	MOVQ         count+8(FP), CX
+	MOVQ         tables+16(FP), DX
+	MOVQ         width+24(FP), BX
+	MOVQ         caps+40(FP), SI
+	ADDQ         BX, BX
+	MOVQ         $0x0000000f, DI
+	VMOVQ        DI, X0
+	VPBROADCASTB X0, Y0
+	VPBROADCASTW sumGain+32(FP), Y1
+
+	// slots has the numbers 1 to 16.
+	MOVQ      $0x0807060504030201, DI
+	VMOVQ     DI, X2
+	MOVQ      $0x100f0e0d0c0b0a09, DI
+	VPINSRQ   $0x01, DI, X2, X2
+	VPMOVZXBW X2, Y2
+
+block:
+	MOVQ       (AX), DI
+	MOVQ       64(AX), R8
+	PREFETCHT0 (R8)
+	PREFETCHT0 64(R8)
+	VPXOR      X3, X3, X3
+	VPXOR      X4, X4, X4
+	XORQ       R9, R9
+
+line:
+	PREFETCHT0 128(R8)(R9*1)
+	VMOVUPS    128(DI)(R9*1), Y5
+	VMOVUPS    (DX)(R9*2), Y7
+	VMOVUPS    64(DX)(R9*2), Y8
+	VPSRLW     $0x04, Y5, Y6
+	VPAND      Y0, Y5, Y5
+	VPAND      Y0, Y6, Y6
+	VPSHUFB    Y5, Y7, Y5
+	VPSHUFB    Y6, Y8, Y6
+	VPADDB     Y5, Y6, Y5
+	VPADDW     Y5, Y3, Y3
+	VPSRLW     $0x08, Y5, Y5
+	VPADDW     Y5, Y4, Y4
+	VMOVUPS    160(DI)(R9*1), Y5
+	VMOVUPS    32(DX)(R9*2), Y7
+	VMOVUPS    96(DX)(R9*2), Y8
+	VPSRLW     $0x04, Y5, Y6
+	VPAND      Y0, Y5, Y5
+	VPAND      Y0, Y6, Y6
+	VPSHUFB    Y5, Y7, Y5
+	VPSHUFB    Y6, Y8, Y6
+	VPADDB     Y5, Y6, Y5
+	VPADDW     Y5, Y3, Y3
+	VPSRLW     $0x08, Y5, Y5
+	VPADDW     Y5, Y4, Y4
+	ADDQ       $0x00000040, R9
+	CMPQ       R9, BX
+	JL         line
+
+	// The even bytes are slots 0 to 7, and the odd ones slots 8 to 15.
+	VPSLLW       $0x08, Y4, Y6
+	VPSUBW       Y6, Y3, Y5
+	VPERM2I128   $0x21, Y4, Y5, Y6
+	VPBLENDD     $0xf0, Y4, Y5, Y5
+	VPADDW       Y6, Y5, Y5
+	VPMULLW      Y1, Y5, Y5
+	VPBROADCASTW 10(AX), Y6
+	VPADDW       Y6, Y5, Y5
+	VPMULHRSW    (DI), Y5, Y5
+	VPBROADCASTW 8(AX), Y6
+	VPMULHRSW    32(DI), Y6, Y6
+	VPADDW       Y6, Y5, Y5
+	VPBROADCASTW 12(AX), Y6
+	VPMINSW      Y6, Y5, Y5
+
+	// term becomes all ones in the unused slots, which are then set to the sign bit.
+	VPBROADCASTW 14(AX), Y6
+	VPCMPGTW     Y6, Y2, Y6
+	VPANDN       Y5, Y6, Y5
+	VPSLLW       $0x0f, Y6, Y6
+	VPOR         Y6, Y5, Y5
+	VMOVDQU      Y5, (SI)
+	ADDQ         $0x00000020, SI
+	ADDQ         $0x00000010, AX
+	DECQ         CX
+	JG           block
+	VZEROUPPER
+	RET
+
 // func runPeakVNNI(iterationCount int)
 // Requires: AVX, AVX512VNNI
 TEXT ·runPeakVNNI(SB), NOSPLIT, $0-8

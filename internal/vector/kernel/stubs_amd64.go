@@ -101,4 +101,16 @@ func selectBoundsAVX2(bounds *int16, tileCount int, lowest uint16, width uint16,
 //go:noescape
 func multiplyVectorAVX2(products *float32, rowCount int, matrix *float32, stride int, vector *float32, length int)
 
+//go:noescape
+func multiplyCodesAVX512(rows **int8, count int, query *int16, width int, products *int32)
+
+//go:noescape
+func multiplyCodesAVX2(rows **int8, count int, query *int16, width int, products *int32)
+
+//go:noescape
+func scanEntriesAVX512(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
+
+//go:noescape
+func scanEntriesAVX2(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
+
 func runPeakVNNI(iterationCount int)

@@ -42,6 +42,10 @@ func main() {
 	generateSelectBounds("selectBoundsAVX512", ZMM, matchTileAVX512)
 	generateSelectBounds("selectBoundsAVX2", YMM, matchTileAVX2)
 	generateMultiplyVector()
+	generateMultiplyCodes("multiplyCodesAVX512", ZMM)
+	generateMultiplyCodes("multiplyCodesAVX2", YMM)
+	generateScanEntries("scanEntriesAVX512", ZMM, VPANDD)
+	generateScanEntries("scanEntriesAVX2", YMM, func(operands ...Op) { VPAND(operands[0], operands[1], operands[2]) })
 	generatePeak()
 	Generate()
 }

@@ -1,0 +1,53 @@
+package offheap
+
+import (
+	"sync/atomic"
+	"unsafe"
+)
+
+// Table is a growable array of rows that never move. A row is a fixed number of elements of T, which must not contain
+// pointers. Grow, CountBytes and Release need the caller's mutual exclusion. GetRow may run beside Grow.
+type Table[T any] struct {
+	arena     Arena
+	width     int
+	chunkRows uint32
+	chunks    atomic.Pointer[[][]T]
+}
+
+// NewTable returns an empty table that maps about chunkBytes at a time, for rows of width elements.
+func NewTable[T any](width, chunkBytes int) *Table[T] {
+	rowBytes := width * int(unsafe.Sizeof(*new(T)))
+	t := &Table[T]{width: width, chunkRows: uint32(max(chunkBytes/rowBytes, 1))}
+	t.chunks.Store(new([][]T))
+	return t
+}
+
+// Grow makes every row below rowCount valid. New rows are zero.
+func (t *Table[T]) Grow(rowCount int) error {
+	for t.CountRows() < rowCount {
+		chunk, err := Allocate[T](&t.arena, int(t.chunkRows)*t.width)
+		if err != nil {
+			return err
+		}
+		chunks := append(*t.chunks.Load(), chunk)
+		t.chunks.Store(&chunks)
+	}
+	return nil
+}
+
+// CountRows returns the number of valid rows.
+func (t *Table[T]) CountRows() int { return len(*t.chunks.Load()) * int(t.chunkRows) }
+
+// GetRow returns the elements of a valid row.
+func (t *Table[T]) GetRow(row uint32) []T {
+	return (*t.chunks.Load())[row/t.chunkRows][int(row%t.chunkRows)*t.width:][:t.width]
+}
+
+// CountBytes returns the number of bytes allocated.
+func (t *Table[T]) CountBytes() int { return t.arena.Size() }
+
+// Release frees every row.
+func (t *Table[T]) Release() {
+	t.chunks.Store(new([][]T))
+	t.arena.Release()
+}

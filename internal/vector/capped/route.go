@@ -1,0 +1,261 @@
+package capped
+
+import (
+	"context"
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/bilmora/genpin/internal/offheap"
+	"github.com/bilmora/genpin/internal/vector/kernel"
+)
+
+var (
+	// The uncappedGroupCount nearest groups have no cap. The cap of any other is its score plus groupMargin times the
+	// distance from the mean score of the groups to 1.
+	uncappedGroupCount = 4
+	groupMargin        = 0.16
+	groupSlope         = 1.25
+	// centroidMargin is added to the estimate of a centroid, in standard deviations of its error.
+	centroidMargin = 1.0
+	// There are levelCount levels from the highest cap of a centroid to the mean score of the groups.
+	levelCount   int32 = 24
+	minLevelStep int32 = 16
+)
+
+// directory is the immutable part of an index: a definition, and the entries of its centroids in its groups.
+type directory struct {
+	definition
+	space Space
+	mixer kernel.Mixer
+	arena offheap.Arena
+	// groupLists has a list for each group. memberships is indexed by the centroid.
+	groupLists  *listTable
+	memberships []listSet
+	allGroups   []uint32
+}
+
+// newDirectory retains no memory of source. The caller must release the result.
+func newDirectory(ctx context.Context, space Space, source definition) (*directory, error) {
+	d := &directory{definition: source, space: space, mixer: kernel.NewMixer(space.getWidth())}
+	d.allGroups = listIndexes(d.groups.countRows())
+	d.memberships = make([]listSet, d.centroids.countRows())
+	d.groupLists = newListTable(len(d.allGroups), space.getWidth(), d.chooseChunkBytes())
+	offheap.Plan(&d.arena, &d.centroids.codes, len(source.centroids.codes))
+	offheap.Plan(&d.arena, &d.groups.codes, len(source.groups.codes))
+	err := d.arena.Commit()
+	if err == nil {
+		copy(d.centroids.codes, source.centroids.codes)
+		copy(d.groups.codes, source.groups.codes)
+		err = d.fillGroups(ctx)
+	}
+	if err != nil {
+		d.release()
+		return nil, err
+	}
+	return d, nil
+}
+
+// chooseChunkBytes returns the unit of allocation. Only an index that outgrows the caches gets huge pages.
+func (d *definition) chooseChunkBytes() int {
+	if len(d.centroids.codes) < 32<<10 {
+		return 128 << 10
+	}
+	return 4 << 20
+}
+
+func (d *directory) fillGroups(ctx context.Context) error {
+	err := RunBatches(ctx, len(d.memberships), func(first, end int) error {
+		p := newProbe(d.space, &d.mixer)
+		groups := make([]rankedList, len(d.allGroups))
+		for list := first; list < end; list++ {
+			p.setCodes(d.centroids.getRow(uint32(list)))
+			for group, cosine := range p.scoreRows(d.groups, d.allGroups) {
+				groups[group] = newRankedList(uint32(group), convertCosine(cosine), convertCosine(cosine))
+			}
+			d.memberships[list] = assignLists(&p, d.groups, selectNearest(groups, spillCandidateCount), centroidCopyCount)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	members := make([][]uint32, len(d.allGroups))
+	for list := range d.memberships {
+		for _, group := range d.memberships[list].getLists() {
+			members[group] = append(members[group], uint32(list))
+		}
+	}
+	var encoded entry
+	for group, lists := range members {
+		if err := d.groupLists.reserveBlocks(len(lists)/kernel.BlockRows + 1); err != nil {
+			return err
+		}
+		for _, list := range lists {
+			encoded.encode(d.centroids.getRow(list), 1, d.groups.getRow(uint32(group)))
+			d.groupLists.addEntry(uint32(group), &encoded, list)
+		}
+	}
+	return nil
+}
+
+func (d *directory) countBytes() int { return d.arena.Size() + d.groupLists.blocks.CountBytes() }
+
+func (d *directory) release() {
+	d.arena.Release()
+	d.groupLists.blocks.Release()
+}
+
+// route yields the lists of a directory by descending score, for one query at a time.
+//
+// The cap of a centroid is the highest cap of its entries, rounded up to the end of its level. Levels are intervals of
+// levelStep, of which the highest is open. The score of a list is the lower of that cap and its centroid's score.
+// The route descends one level at a time, and reads only the groups whose cap reaches it.
+type route struct {
+	directory *directory
+	probe     probe
+	scanner   scanner
+
+	// groupScores and groupCaps are indexed by the group. groupCaps is padded.
+	groupScores, groupCaps []int16
+	// meanScore is the mean of groupScores.
+	meanScore int32
+	// The highest level begins at firstFloor.
+	firstFloor, levelStep int32
+
+	// tasks and caps cover the groups whose cap is at least floor.
+	tasks []kernel.ScanTask
+	caps  []int16
+	// lists has every list whose score is at least floor, in descending order. pendingLists has the other scored ones.
+	lists, pendingLists []rankedList
+	floor               int32
+	// isScored has a bit for each list.
+	isScored []uint64
+
+	// The remaining fields are scratch memory.
+	slots, indexes []uint32
+	keys           []rankedList
+	entry          entry
+	block          *kernel.EntryBlock
+}
+
+func newRoute(d *directory) route {
+	blockWords := make([]uint64, kernel.CountEntryBlockBytes(d.space.getWidth())/8)
+	return route{
+		directory:   d,
+		probe:       newProbe(d.space, &d.mixer),
+		scanner:     scanner{kernels: d.space.Kernels},
+		groupScores: make([]int16, len(d.allGroups)),
+		groupCaps:   slices.Repeat([]int16{math.MinInt16}, kernel.RoundUp(len(d.allGroups), kernel.TileRows)),
+		isScored:    make([]uint64, (len(d.memberships)+63)/64),
+		keys:        make([]rankedList, len(d.allGroups)),
+		block:       (*kernel.EntryBlock)(unsafe.Pointer(&blockWords[0])),
+	}
+}
+
+// begin routes the direction of r.probe until r.lists has at least minCount lists, or all.
+func (r *route) begin(minCount int) {
+	r.scanner.setQuery(r.probe.unit)
+	r.rankGroups()
+	r.tasks = r.tasks[:0]
+	r.scanGroups(noCap, noCap)
+	var maxima [kernel.MaximaPadding]int16
+	r.scanner.kernels.FoldMaxima(maxima[:], r.caps)
+	highestCap := max(int32(slices.Max(maxima[:])), r.meanScore)
+	r.levelStep = max((highestCap-r.meanScore)/levelCount, minLevelStep)
+	r.firstFloor = min(highestCap, noCap) - 4*r.levelStep
+
+	r.lists = r.lists[:0]
+	r.pendingLists = r.pendingLists[:0]
+	clear(r.isScored)
+	r.scanGroups(int16(r.firstFloor), noCap-1)
+	r.admitLists(r.firstFloor, noCap)
+	for len(r.lists) < minCount && !r.isExhausted() {
+		r.descendLevel()
+	}
+}
+
+// rankGroups sets groupScores, meanScore and groupCaps.
+func (r *route) rankGroups() {
+	var sum int32
+	for group, cosine := range r.probe.scoreRows(r.directory.groups, r.directory.allGroups) {
+		score := convertCosine(cosine)
+		r.groupScores[group] = score
+		r.keys[group] = newRankedList(uint32(group), score, score)
+		sum += int32(score)
+	}
+	r.meanScore = sum / int32(len(r.groupScores))
+	offset := r.meanScore + int32(groupMargin*float64(capUnit-r.meanScore))
+	slope := int32(256 * groupSlope)
+	for group, score := range r.groupScores {
+		r.groupCaps[group] = int16(offset + slope*(int32(score)-r.meanScore)>>8)
+	}
+	for _, nearest := range selectNearest(r.keys, uncappedGroupCount) {
+		r.groupCaps[nearest.getList()] = noCap
+	}
+}
+
+func (r *route) newGroupTask(group uint32) kernel.ScanTask {
+	return r.scanner.newTask(r.groupScores[group], r.groupCaps[group], centroidMargin)
+}
+
+// scanGroups adds the groups with a cap from lowest to highest to r.tasks and r.caps.
+func (r *route) scanGroups(lowest, highest int16) {
+	first := len(r.tasks)
+	r.indexes = r.scanner.selectSlots(r.indexes[:0], r.groupCaps, lowest, highest)
+	for _, group := range r.indexes {
+		r.tasks = r.directory.groupLists.appendTasks(r.tasks, group, r.newGroupTask(group))
+	}
+	r.caps = r.scanner.scanTasks(r.tasks, first, r.caps)
+}
+
+// admitLists scores the centroids of the level from floor to ceiling, and lowers r.floor.
+func (r *route) admitLists(floor, ceiling int32) {
+	r.slots = r.scanner.selectSlots(r.slots[:0], r.caps, int16(floor), int16(ceiling))
+	r.indexes = r.indexes[:0]
+	for _, slot := range r.slots {
+		list := getSlotRow(r.tasks, slot)
+		if bit := uint64(1) << (list % 64); r.isScored[list/64]&bit == 0 {
+			r.isScored[list/64] |= bit
+			r.indexes = append(r.indexes, list)
+		}
+	}
+	for i, cosine := range r.probe.scoreRows(r.directory.centroids, r.indexes) {
+		score := convertCosine(cosine)
+		r.pendingLists = append(r.pendingLists, newRankedList(r.indexes[i], min(score, int16(ceiling)), score))
+	}
+	readyCount := kernel.PartitionKeys(r.pendingLists, newRankedList(0, int16(floor), math.MinInt16))
+	sortDescending(r.pendingLists[:readyCount])
+	r.lists = append(r.lists, r.pendingLists[:readyCount]...)
+	r.pendingLists = slices.Delete(r.pendingLists, 0, readyCount)
+	r.floor = floor
+}
+
+func (r *route) isExhausted() bool {
+	return len(r.lists) == len(r.directory.memberships) || r.floor == lowestCap
+}
+
+// descendLevel adds the lists of the next level to r.lists. The route must not be exhausted.
+func (r *route) descendLevel() {
+	floor := max(r.floor-r.levelStep, lowestCap)
+	r.scanGroups(int16(floor), int16(r.floor-1))
+	r.admitLists(floor, r.floor-1)
+}
+
+// rankList returns the element that r.lists has or would get for list, without descending.
+func (r *route) rankList(list uint32) rankedList {
+	d := r.directory
+	highestCap := int32(lowestCap)
+	for _, group := range d.memberships[list].getLists() {
+		if int32(r.groupCaps[group]) > highestCap {
+			r.entry.encode(d.centroids.getRow(list), 1, d.groups.getRow(group))
+			highestCap = max(highestCap, int32(r.scanner.computeEntryCap(&r.entry, r.newGroupTask(group), r.block)))
+		}
+	}
+	ceiling := int32(noCap)
+	if highestCap < r.firstFloor {
+		ceiling = r.firstFloor - 1 - (r.firstFloor-1-highestCap)/r.levelStep*r.levelStep
+	}
+	score := convertCosine(r.probe.scoreRows(d.centroids, []uint32{list})[0])
+	return newRankedList(list, min(score, int16(ceiling)), score)
+}

@@ -1,0 +1,373 @@
+package capped
+
+import (
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/vector/kernel"
+)
+
+// EffortCount is the number of efforts.
+const EffortCount = 64
+
+// These constants are part of the ranking.
+var (
+	// The uncappedListCount nearest lists have no cap.
+	uncappedListCount = 4
+	// Relative to the mean score of the groups, the cap of any other list is listSlope times its score, minus bestSlope
+	// times the highest score of a list, plus a share of the distance to 1. That is minListMargin plus listMarginStep for
+	// each step of effort.
+	listSlope      = 1.25
+	bestSlope      = 0.5
+	minListMargin  = 0.0
+	listMarginStep = 0.01
+	// The margin of an entry, in standard deviations of its error, rises with the effort in the same way.
+	minCodeMargin  = 1.0
+	codeMarginStep = 0.025
+	// The error of an int8 estimate is below estimateMargin over the square root of the width, at 4 standard deviations.
+	estimateMargin = 0.03
+	// tieBreakGain is the weight of its estimate in the cap of a row, which orders the rows that share a listCap.
+	tieBreakGain float32 = 1.0 / 4096
+)
+
+// These constants affect only the time of a search.
+var (
+	// The first round of a search scans minRoundBlocks blocks, and each further one twice as many, up to maxRoundBlocks.
+	minRoundBlocks = 16
+	maxRoundBlocks = 256
+	// refineBatchRows is the number of candidates that are scored between two updates of the threshold.
+	refineBatchRows = 32
+	// Scoring a row of Query.ListMatches takes as long as scanning entriesPerMatch entries.
+	entriesPerMatch = 8
+	// The lists are not tried for at most directMatchFactor times the square root of the row count.
+	directMatchFactor = 6.0
+)
+
+// ErrUnscalable reports a query that is zero, or whose inner products are too far from 1 for float32.
+var ErrUnscalable = errors.New("capped: the norm of the query is out of range")
+
+// Query asks for the finalists of the K best qualifying rows.
+type Query struct {
+	// Vector is finite, and has the dimension of the index.
+	Vector []float32
+	K      int
+	// Effort is below EffortCount.
+	Effort int
+	// Rows decides which rows qualify.
+	Rows RowSelector
+	// IsFiltered is false if every row matches. Otherwise at most MatchCount do.
+	IsFiltered bool
+	MatchCount int
+}
+
+// RowSelector decides which rows qualify: those that match and are visible. Such a row was added before the search began.
+type RowSelector interface {
+	// TestMatches sets isAccepted[i] for rows[i], in a filtered search.
+	TestMatches(rows []uint32, isAccepted []bool)
+	// TestVisibility sets isAccepted[i] for rows[i]. It gets far fewer rows than TestMatches, so it may cost more.
+	TestVisibility(rows []uint32, isAccepted []bool)
+	// AppendMatches appends every qualifying row of a filtered search once. It may add other rows, even absent
+	// ones, that are not being added meanwhile.
+	AppendMatches(rows []uint32) []uint32
+}
+
+// Finalist is a qualifying row that may be among the best K. Its rank score is its score, confined to its bounds.
+type Finalist struct {
+	Row                    uint32
+	LowerBound, UpperBound float32
+	// Estimate approximates the score. It is the score if Index.SkipsVectors.
+	Estimate float32
+}
+
+// Counters is the work of searches.
+type Counters struct{ GroupBlockCount, CentroidCount, ListCount, BlockCount, CandidateCount, ScoredRowCount int }
+
+// candidate holds a row that has not been scored, and an upper bound of its rank score in capUnit.
+// Integer order is the order of the bounds.
+type candidate uint64
+
+func newCandidate(row uint32, bound int16) candidate {
+	return candidate(uint16(bound)^0x8000)<<32 | candidate(row)
+}
+
+func (c candidate) getBound() int16 { return int16(uint16(c>>32) ^ 0x8000) }
+func (c candidate) getRow() uint32  { return uint32(c) }
+
+// searcher is the memory of one search at a time. Its scores are weighted cosines.
+type searcher struct {
+	route
+	finalistSet
+	index    *Index
+	query    Query
+	counters Counters
+
+	// A list has no cap from uncappedScore on. capOffset is the part of any other cap that is the same for all lists.
+	uncappedScore int16
+	capOffset     int32
+	codeMargin    float64
+	// estimateError is the margin of the int8 estimate of a row of weight 1.
+	estimateError float32
+	candidates    []candidate
+
+	// The remaining fields are scratch memory.
+	roundTasks []kernel.ScanTask
+	roundCaps  []int16
+	rows       []uint32
+	estimates  []float32
+	isAccepted []bool
+}
+
+func newSearcher(x *Index) *searcher {
+	s := &searcher{route: newRoute(x.directory), index: x}
+	if !x.SkipsVectors() {
+		s.estimateError = float32(estimateMargin / math.Sqrt(float64(x.directory.space.getWidth())))
+	}
+	return s
+}
+
+// Search appends the finalists of query to finalists, in no order. Their best K by rank score are the best K of all
+// qualifying rows, under any rule for ties.
+func (x *Index) Search(query Query, finalists []Finalist) ([]Finalist, error) {
+	readers, err := x.beginRead()
+	if err != nil {
+		return finalists, err
+	}
+	defer readers.Done()
+	s := x.searchers.Get().(*searcher)
+	defer x.searchers.Put(s)
+	return s.search(query, finalists)
+}
+
+func (s *searcher) search(query Query, finalists []Finalist) ([]Finalist, error) {
+	scoreScale := s.directory.computeScoreScale(s.probe.setVector(query.Vector))
+	if scoreScale < minScoreScale || scoreScale > maxScoreScale {
+		return finalists, ErrUnscalable
+	}
+	s.beginSearch(query)
+	switch {
+	case !query.IsFiltered:
+		s.scanLists(math.MaxInt)
+	case float64(query.MatchCount) <= directMatchFactor*math.Sqrt(float64(s.index.rowCount.Load())):
+		s.scanMatches()
+	// The matches may all be far from the query. The lists get as much time as the other plan needs.
+	case !s.scanLists(query.MatchCount * entriesPerMatch / kernel.BlockRows):
+		s.scanMatches()
+	}
+	s.counters.GroupBlockCount += len(s.tasks)
+	s.counters.CentroidCount += len(s.lists) + len(s.pendingLists)
+	s.query = Query{}
+	return s.appendFinalists(finalists, scoreScale), nil
+}
+
+// beginSearch follows s.probe.setVector.
+func (s *searcher) beginSearch(query Query) {
+	s.query = query
+	s.begin(uncappedListCount)
+	s.uncappedScore = s.lists[min(uncappedListCount, len(s.lists))-1].getScore()
+	listMargin := minListMargin + float64(listMarginStep*float64(query.Effort))
+	bestExcess := float64(int32(s.lists[0].getScore()) - s.meanScore)
+	s.capOffset = s.meanScore + int32(listMargin*float64(capUnit-s.meanScore)) - int32(bestSlope*bestExcess)
+	s.codeMargin = minCodeMargin + float64(codeMarginStep*float64(query.Effort))
+	s.candidates = s.candidates[:0]
+	s.reset(query.K)
+}
+
+// computeListCap does not decrease with score.
+func (s *searcher) computeListCap(score int16) int16 {
+	if score >= s.uncappedScore {
+		return noCap
+	}
+	return saturateInt16(s.capOffset + int32(256*listSlope)*(int32(score)-s.meanScore)>>8)
+}
+
+func (s *searcher) newListTask(list rankedList) kernel.ScanTask {
+	return s.scanner.newTask(list.getCentroidScore(), s.computeListCap(list.getScore()), s.codeMargin)
+}
+
+// hasReachableList reports whether s.lists[position] exists and its cap reaches the threshold. It descends as needed.
+func (s *searcher) hasReachableList(position int) bool {
+	for position == len(s.lists) {
+		if s.isExhausted() || s.computeListCap(int16(s.floor-1)) < s.capThreshold {
+			return false
+		}
+		s.descendLevel()
+		for _, list := range s.lists[position:] {
+			s.index.lists.prefetchList(list.getList())
+		}
+	}
+	return s.computeListCap(s.lists[position].getScore()) >= s.capThreshold
+}
+
+// scanLists reads lists by descending cap until the cap is below the threshold. It reports false if it gave up after
+// about maxBlockCount blocks.
+func (s *searcher) scanLists(maxBlockCount int) bool {
+	for _, list := range s.lists {
+		s.index.lists.prefetchList(list.getList())
+	}
+	// Between rounds, only the candidates whose estimate without its margin reaches the threshold are scored.
+	typicalMargin := s.codeMargin * codeErrorRatio * float64(capUnit-s.meanScore) / math.Sqrt(float64(len(s.probe.unit)))
+	position := 0
+	for roundBlocks := minRoundBlocks; maxBlockCount > 0; roundBlocks = min(2*roundBlocks, maxRoundBlocks) {
+		s.roundTasks = s.roundTasks[:0]
+		for ; len(s.roundTasks) < roundBlocks && s.hasReachableList(position); position++ {
+			list := s.lists[position]
+			s.roundTasks = s.index.lists.appendTasks(s.roundTasks, list.getList(), s.newListTask(list))
+		}
+		if len(s.roundTasks) == 0 {
+			s.refineCandidates(0)
+			s.counters.ListCount += position
+			return true
+		}
+		s.scanRound()
+		s.refineCandidates(int32(typicalMargin))
+		maxBlockCount -= len(s.roundTasks)
+	}
+	return false
+}
+
+// scanRound adds the matching entries of s.roundTasks that reach the threshold to s.candidates.
+func (s *searcher) scanRound() {
+	s.roundCaps = s.scanner.scanTasks(s.roundTasks, 0, s.roundCaps)
+	s.slots = s.scanner.selectSlots(s.slots[:0], s.roundCaps, s.capThreshold, noCap)
+	s.counters.BlockCount += len(s.roundTasks)
+	s.counters.CandidateCount += len(s.slots)
+	s.rows = s.rows[:0]
+	for _, slot := range s.slots {
+		s.rows = append(s.rows, getSlotRow(s.roundTasks, slot))
+	}
+	if s.query.IsFiltered {
+		s.isAccepted = resizeSlice(s.isAccepted, len(s.rows))
+		s.query.Rows.TestMatches(s.rows, s.isAccepted)
+	}
+	for i, row := range s.rows {
+		if !s.query.IsFiltered || s.isAccepted[i] {
+			s.candidates = append(s.candidates, newCandidate(row, s.roundCaps[s.slots[i]]))
+		}
+	}
+}
+
+// drainCandidates passes the candidates whose bound is at least the threshold plus lead to refine, the highest first,
+// and removes them. Each batch may raise the threshold.
+func (s *searcher) drainCandidates(lead int32, refine func(batch []candidate)) {
+	// The candidates from start to end may still qualify. Those after them wait for a later call.
+	start := 0
+	end := len(s.candidates)
+	for batchRows := max(refineBatchRows, s.query.K); ; batchRows += batchRows / 4 {
+		pivot := newCandidate(0, saturateInt16(int32(s.capThreshold)+lead))
+		end = start + kernel.PartitionKeys(s.candidates[start:end], pivot)
+		if start == end {
+			break
+		}
+		count := min(batchRows, end-start)
+		kernel.SelectHighestKeys(s.candidates[start:end], count)
+		refine(s.candidates[start : start+count])
+		start += count
+	}
+	s.candidates = slices.Delete(s.candidates, 0, start)
+}
+
+func (s *searcher) refineCandidates(lead int32) {
+	s.drainCandidates(lead, func(batch []candidate) {
+		s.rows = s.rows[:0]
+		for _, member := range batch {
+			s.rows = append(s.rows, member.getRow())
+		}
+		// The rows that reach the threshold move to the front.
+		count := 0
+		for i, estimate := range s.estimateScores(s.rows) {
+			if estimate+s.computeEstimateError(s.rows[i]) >= s.threshold {
+				batch[count] = batch[i]
+				s.rows[count] = s.rows[i]
+				s.estimates[count] = estimate
+				count++
+			}
+		}
+		s.isAccepted = resizeSlice(s.isAccepted, count)
+		s.query.Rows.TestVisibility(s.rows[:count], s.isAccepted)
+		for i, isVisible := range s.isAccepted {
+			if isVisible {
+				s.addFinalist(s.rows[i], s.estimates[i], s.computeEstimateError(s.rows[i]), batch[i].getBound())
+			}
+		}
+	})
+}
+
+// estimateScores returns the int8 estimates of rows in s.estimates.
+func (s *searcher) estimateScores(rows []uint32) []float32 {
+	usesNorms := s.directory.space.UsesNorms
+	s.counters.ScoredRowCount += len(rows)
+	s.probe.rows = resizeSlice(s.probe.rows, len(rows))
+	for i, row := range rows {
+		s.probe.rows[i] = &s.index.codes.GetRow(row)[0]
+		if usesNorms {
+			arena.PrefetchValue(s.index.getState(row))
+		}
+	}
+	s.estimates = append(s.estimates[:0], s.probe.computeCosines()...)
+	if usesNorms {
+		for i, row := range rows {
+			s.estimates[i] *= s.index.getState(row).weight
+		}
+	}
+	return s.estimates
+}
+
+func (s *searcher) computeEstimateError(row uint32) float32 {
+	if !s.directory.space.UsesNorms {
+		return s.estimateError
+	}
+	return float32(s.estimateError * s.index.getState(row).weight)
+}
+
+// scanMatches estimates the score of every matching row, and computes the caps of the best.
+func (s *searcher) scanMatches() {
+	const chunkRows = 1024
+	s.candidates = s.candidates[:0]
+	s.rows = s.query.Rows.AppendMatches(s.rows[:0])
+	validCount := uint32(min(s.index.codes.CountRows(), s.index.states.CountRows()))
+	s.rows = slices.DeleteFunc(s.rows, func(row uint32) bool { return row >= validCount })
+	for rows := range slices.Chunk(s.rows, chunkRows) {
+		for i, estimate := range s.estimateScores(rows) {
+			bound := saturateInt16(float64(estimate+s.computeEstimateError(rows[i]))*capUnit + 1)
+			if bound >= s.capThreshold {
+				s.candidates = append(s.candidates, newCandidate(rows[i], bound))
+			}
+		}
+	}
+	s.drainCandidates(0, func(batch []candidate) {
+		slices.Sort(batch)
+		s.rows = s.rows[:0]
+		for _, member := range slices.Backward(batch) {
+			s.rows = append(s.rows, member.getRow())
+			arena.PrefetchValue(s.index.getState(member.getRow()))
+		}
+		s.isAccepted = resizeSlice(s.isAccepted, len(batch))
+		s.query.Rows.TestVisibility(s.rows, s.isAccepted)
+		for i, estimate := range s.estimateScores(s.rows) {
+			estimateError := s.computeEstimateError(s.rows[i])
+			if s.isAccepted[i] && estimate+estimateError >= s.threshold {
+				s.addFinalist(s.rows[i], estimate, estimateError, s.computeRowCap(s.rows[i], estimate, estimateError))
+			}
+		}
+	})
+}
+
+// computeRowCap encodes the entries of row again, and returns the highest of their caps, or one that limits nothing.
+func (s *searcher) computeRowCap(row uint32, estimate, estimateError float32) int16 {
+	state := s.index.getState(row)
+	rowCap := int16(lowestCap)
+	for _, list := range state.lists.getLists() {
+		task := s.newListTask(s.rankList(list))
+		if task.Cap <= rowCap {
+			continue
+		}
+		s.entry.encode(s.index.codes.GetRow(row), state.weight, s.directory.centroids.getRow(list))
+		rowCap = max(rowCap, s.scanner.computeEntryCap(&s.entry, task, s.block))
+		if convertCap(rowCap, estimate) >= estimate+estimateError {
+			break
+		}
+	}
+	return rowCap
+}
