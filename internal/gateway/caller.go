@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"net"
 	"runtime"
 	"sync"
@@ -29,8 +30,10 @@ type receiver interface {
 // caller is the unit of isolation: one stream of reads, or the unary calls of one connection.
 type caller struct {
 	receiver receiver
-	// clients has the caller's state in each loop.
-	clients [loopCount]*loop.Client
+	// clients has the caller's state in each loop that has had one of its reads.
+	clients [loopCount]atomic.Pointer[loop.Client]
+	// turn selects the loop of the next reads.
+	turn atomic.Uint32
 	// connection is nil over HTTP, whose responses leave the caller before they are written.
 	connection net.Conn
 	isClosed   atomic.Bool
@@ -50,10 +53,22 @@ type caller struct {
 func newCaller(r receiver, connection net.Conn, unsent *unsentResults) *caller {
 	c := &caller{receiver: r, connection: connection, unsent: unsent, released: make(chan struct{}, 1)}
 	c.weakPointer = weak.Make(c)
-	for index := range c.clients {
-		c.clients[index] = loop.NewClient(c, func(executedBytes int) bool { return unsent.isBlocked(c, index, executedBytes) })
-	}
+	// Many callers that send one read each must not all choose the same loop.
+	c.turn.Store(rand.Uint32())
 	return c
+}
+
+// getClient runs inside a step of the loop with loopIndex.
+func (c *caller) getClient(loopIndex int) *loop.Client {
+	if client := c.clients[loopIndex].Load(); client != nil {
+		return client
+	}
+	client := loop.NewClient(c, func(executedBytes int) bool { return c.unsent.isBlocked(c, loopIndex, executedBytes) })
+	c.clients[loopIndex].Store(client)
+	if c.isClosed.Load() {
+		client.Close()
+	}
+	return client
 }
 
 // recordSubmission notes that a loop has taken one of the caller's reads.
@@ -97,8 +112,10 @@ func (c *caller) disconnect() {
 // cancelReads ends the caller's reads, which are still delivered.
 func (c *caller) cancelReads() {
 	c.isClosed.Store(true)
-	for _, client := range c.clients {
-		client.Close()
+	for index := range c.clients {
+		if client := c.clients[index].Load(); client != nil {
+			client.Close()
+		}
 	}
 }
 

@@ -41,6 +41,8 @@ type driver struct {
 	// overflow takes the reads that are too large for this loop. It is nil if there are none.
 	overflow     *driver
 	isOverloaded atomic.Bool
+	// busyTime is the time.Duration of the steps since the loopPool last took it.
+	busyTime atomic.Int64
 	// largeWork is set for the loop of large reads. Its steps hold that lock, on goroutines of their own.
 	largeWork *largeWorkLock
 
@@ -178,7 +180,10 @@ func (d *driver) runSteps() {
 	nextOutput := stepOutputPool.Get().(*stepOutput)
 	for {
 		d.applyInputs()
-		d.setAlarm(d.loop.EndStep())
+		wakeAt := d.loop.EndStep()
+		endTime := d.clock.getTime()
+		d.busyTime.Add(int64(endTime - d.now))
+		d.setAlarm(wakeAt, endTime)
 		if isOverloaded := d.loop.IsOverloaded(); isOverloaded != d.isOverloaded.Load() {
 			d.isOverloaded.Store(isOverloaded)
 		}
@@ -218,7 +223,7 @@ func (d *driver) applyInputs() {
 		call()
 	}
 	for _, submitted := range d.taken.reads {
-		d.loop.Submit(submitted.caller.clients[d.index], submitted.read, submitted.arrivedDuringOverload)
+		d.loop.Submit(submitted.caller.getClient(d.index), submitted.read, submitted.arrivedDuringOverload)
 		submitted.caller.recordSubmission()
 	}
 	d.taken = inbox{
@@ -229,10 +234,10 @@ func (d *driver) applyInputs() {
 	}
 }
 
-func (d *driver) setAlarm(wakeAt time.Duration) {
+func (d *driver) setAlarm(wakeAt, now time.Duration) {
 	if d.alarm != nil && (wakeAt < d.alarmAt || d.alarmAt <= d.now) {
 		d.alarmAt = wakeAt
-		d.alarm.Set(max(wakeAt-d.clock.getTime(), time.Microsecond))
+		d.alarm.Set(max(wakeAt-now, time.Microsecond))
 	}
 }
 

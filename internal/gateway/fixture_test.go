@@ -72,7 +72,9 @@ type fixture struct {
 }
 
 // newFixture publishes generation 1, which is empty.
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithLoops(t, 1) }
+
+func newFixtureWithLoops(t *testing.T, minLoopCount int) *fixture {
 	config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: 2, CoordinatorCount: 3, GraphShardCount: 3, DocumentShardCount: 2, ReplicaCount: 2})
 	f := &fixture{
 		t: t, config: config, tokens: token.NewCodec(config.ClusterID), instances: map[string]*nodetest.Instance{},
@@ -89,7 +91,10 @@ func newFixture(t *testing.T) *fixture {
 			f.startFake(spec.Name)
 		}
 	}
-	f.instances["gateway-0"] = nodetest.Start(t, config, "gateway-0", Run, nil)
+	run := func(ctx context.Context, n *node.Node) error {
+		return runGateway(ctx, n, newUnsentResults(), func(pool *loopPool) { pool.scaler.MinLoopCount = minLoopCount })
+	}
+	f.instances["gateway-0"] = nodetest.Start(t, config, "gateway-0", run, nil)
 	f.instances["gateway-0"].WaitUntilServing()
 	f.client = genpinv1.NewReadServiceClient(nodetest.Dial(t, config, "gateway-0"))
 	return f

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,12 +20,15 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-// Every read starts in the main loop. One that outgrows limits.MaxReadWorkBytes starts again in the loop for large
+// Every read starts in a main loop. One that outgrows limits.MaxReadWorkBytes starts again in the loop for large
 // reads, which runs few at a time, on its own connections, so that they neither delay other reads nor add up in memory.
+// The main loops have the indexes from mainLoop up to largeLoop.
 const (
-	mainLoop = iota
-	largeLoop
-	loopCount
+	mainLoop  = 0
+	largeLoop = 16
+	loopCount = largeLoop + 1
+	// processorsPerLoop leaves processors for the messages, decoding and encoding, which take longer than a loop's steps.
+	processorsPerLoop = 2
 )
 
 // messageInterval bounds the CPU that a loop and the servers spend on its messages. See journal/gateway-loop.md.
@@ -34,9 +38,12 @@ const messageInterval = 70 * time.Microsecond
 const largeTimeSlice = 20 * time.Millisecond
 
 // Run runs a gateway until ctx ends. It reports that it is serving while it reaches the coordinators and the stores.
-func Run(ctx context.Context, n *node.Node) error { return runGateway(ctx, n, newUnsentResults()) }
+func Run(ctx context.Context, n *node.Node) error {
+	return runGateway(ctx, n, newUnsentResults(), func(*loopPool) {})
+}
 
-func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error {
+// runGateway lets tests observe unsent, and configure the loops.
+func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, configure func(*loopPool)) error {
 	clock := clock{getTime: wait.StartClock()}
 	tracer, err := newTracer(ctx, n, clock)
 	if err != nil {
@@ -57,18 +64,23 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	}
 	defer gate.close()
 	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
+	metrics := newMetrics(n.Metrics, documents)
+	loops := &loopPool{clock: clock, dialer: n.Dialer, overflow: large, metrics: metrics}
+	loops.scaler.MaxLoopCount = min(runtime.GOMAXPROCS(0)/processorsPerLoop, largeLoop)
+	configure(loops)
 	reads := &readService{
+		clock:       clock,
 		callers:     unaryCallers{unsent: unsent},
 		unsent:      unsent,
 		largeWork:   large.largeWork,
 		config:      n.Config,
 		site:        n.Spec.Site,
-		driver:      &driver{clock: clock, index: mainLoop, overflow: large},
+		loops:       loops,
 		gate:        gate,
 		factory:     read.NewFactory(n.Config, schemas),
 		schemas:     schemas,
 		history:     history,
-		metrics:     newMetrics(n.Metrics, documents),
+		metrics:     metrics,
 		tracer:      tracer,
 		generations: newGenerationFeed(),
 	}
@@ -106,10 +118,10 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 		reads.epoch.Store(status.Epoch)
 		health.setImpairment(ctx, status.Impairment)
 	}
-	if err := reads.driver.start(ctx, n.Dialer, options); err != nil {
+	if err := loops.start(ctx, options); err != nil {
 		return err
 	}
-	defer reads.driver.stop()
+	defer loops.stop()
 
 	admin := siteStatusService{&adminService{node: n, reads: reads}}
 	n.Metrics.MustRegister(&siteCollector{lifetime: ctx, admin: admin})
@@ -126,7 +138,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	group.Go(func() error {
 		watcher.run(ctx, func(update *genpinv1.PublicationUpdate) {
 			schemaFetcher.applyUpdate(update)
-			reads.driver.applyUpdate(update)
+			loops.applyUpdate(update)
 			large.applyUpdate(update)
 		})
 		return nil
@@ -134,7 +146,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	group.Go(func() error {
 		// Handlers wait for their reads, and Serve for the handlers.
 		<-ctx.Done()
-		reads.driver.stop()
+		loops.stop()
 		large.stop()
 		return nil
 	})
@@ -146,7 +158,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults) error 
 	return group.Wait()
 }
 
-// healthReporter publishes whether the gateway can do its job. Only the main loop calls it.
+// healthReporter publishes whether the gateway can do its job. Only the first main loop calls it.
 type healthReporter struct {
 	node        *node.Node
 	generations *generationFeed

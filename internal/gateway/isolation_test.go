@@ -200,7 +200,7 @@ func TestFullGatewayStartsNoLargeReadUntilAConnectionIsClosed(t *testing.T) {
 		unsent.acquireBytes(c, limits.MaxGatewayUnsentBytes/2)
 	}
 	f.instances["gateway-0"].Stop()
-	run := func(ctx context.Context, n *node.Node) error { return runGateway(ctx, n, unsent) }
+	run := func(ctx context.Context, n *node.Node) error { return runGateway(ctx, n, unsent, func(*loopPool) {}) }
 	nodetest.Start(t, f.config, "gateway-0", run, nil).WaitUntilServing()
 	f.client = genpinv1.NewReadServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
 

@@ -13,7 +13,7 @@ import (
 
 var (
 	modeNames = [...]string{"default", "session", "max_staleness", "lease"}
-	loopNames = [loopCount]string{mainLoop: "main", largeLoop: "large"}
+	loopNames = map[int]string{mainLoop: "main", largeLoop: "large"}
 )
 
 type metrics struct {
@@ -26,6 +26,7 @@ type metrics struct {
 	hedges        *prometheus.CounterVec
 	inFlight      *prometheus.GaugeVec
 	stalledShards *prometheus.GaugeVec
+	loops         prometheus.Gauge
 	published     prometheus.Gauge
 	staleness     prometheus.Gauge
 }
@@ -45,6 +46,7 @@ func newMetrics(registerer prometheus.Registerer, documents *cache.Cache) *metri
 		messages:      newCounters("store_messages_total", "Messages sent to store hosts.", "store"),
 		hedges:        newCounters("hedges_total", "Overdue queries that were also sent to another replica.", "store"),
 		inFlight:      newGauges("reads_in_flight", "Reads that are waiting or executing.", "loop"),
+		loops:         newGauges("loops", "Main loops that take new reads.").WithLabelValues(),
 		stalledShards: newGauges("stalled_shards", "Shards whose replicas are all disconnected, silent or lagging.", "store"),
 		published:     newGauges("published_generation", "The newest generation known to be published.").WithLabelValues(),
 		staleness:     newGauges("staleness_seconds", "The staleness of the published generation; NaN if unknown.").WithLabelValues(),
@@ -93,14 +95,19 @@ func (m *metrics) observeRead(r *read.Read) {
 	m.errors.WithLabelValues(reason, r.Err.Metadata[apierror.KeyStore]).Inc()
 }
 
-func (m *metrics) recordStatus(loopIndex int, status loop.Status) {
-	m.inFlight.WithLabelValues(loopNames[loopIndex]).Set(float64(status.ReadCount))
+func (m *metrics) addCounts(status loop.Status) {
 	m.restarts.Add(float64(status.RestartCount))
 	m.confirmations.Add(float64(status.ConfirmationCount))
 	for index, kind := range cluster.StoreKinds {
 		m.messages.WithLabelValues(string(kind)).Add(float64(status.MessageCounts[index]))
 		m.hedges.WithLabelValues(string(kind)).Add(float64(status.HedgeCounts[index]))
 	}
+}
+
+// recordStatus takes the status of the first main loop, or of the loop for large reads.
+func (m *metrics) recordStatus(loopIndex int, status loop.Status) {
+	m.addCounts(status)
+	m.inFlight.WithLabelValues(loopNames[loopIndex]).Set(float64(status.ReadCount))
 	if loopIndex != mainLoop {
 		return
 	}

@@ -31,7 +31,8 @@ type readService struct {
 	genpinv1.UnimplementedReadServiceServer
 	config      *cluster.Config
 	site        string
-	driver      *driver
+	clock       clock
+	loops       *loopPool
 	gate        *receiveGate
 	factory     *read.Factory
 	callers     unaryCallers
@@ -86,7 +87,7 @@ func (s *readService) getUnaryCaller(ctx context.Context) *caller {
 
 // decodeRead returns the read of a unary call. It does not retain request.
 func (s *readService) decodeRead(ctx context.Context, request []byte) *read.Read {
-	r := s.decodeRequest(request, s.driver.clock.getTime(), getReadTimeout(ctx))
+	r := s.decodeRequest(request, s.clock.getTime(), getReadTimeout(ctx))
 	r.Traceparent = getTraceparent(ctx)
 	return r
 }
@@ -109,13 +110,14 @@ func (s *readService) executeRead(ctx context.Context, c *caller, r *read.Read) 
 
 // fetchSchema is read.Read.FetchSchema within the read's deadline.
 func (s *readService) fetchSchema(ctx context.Context, r *read.Read) {
-	ctx, cancel := context.WithTimeout(ctx, r.Deadline-s.driver.clock.getTime())
+	ctx, cancel := context.WithTimeout(ctx, r.Deadline-s.clock.getTime())
 	defer cancel()
 	r.FetchSchema(ctx)
 }
 
 func (s *readService) awaitRead(ctx context.Context, c *caller, r *read.Read) {
-	s.driver.submitReads(c, s.driver.isOverloaded.Load(), r)
+	driver := s.loops.selectDriver(c)
+	driver.submitReads(c, driver.isOverloaded.Load(), r)
 	select {
 	case <-r.Done:
 	case <-ctx.Done():
@@ -191,7 +193,7 @@ func (s *readService) selectSchemaGeneration(ctx context.Context, request *genpi
 // the call. It returns 0 in a closed cluster.
 func (s *readService) readGeneration(ctx context.Context, minGeneration uint64) (uint64, *apierror.Error) {
 	c := s.getUnaryCaller(ctx)
-	r := s.factory.NewEmpty(s.driver.clock.getTime(), getReadTimeout(ctx))
+	r := s.factory.NewEmpty(s.clock.getTime(), getReadTimeout(ctx))
 	r.Pin.Session = minGeneration
 	s.awaitRead(ctx, c, r)
 	defer c.releaseRead(r)

@@ -28,6 +28,8 @@ const (
 	resultBatchBytes = limits.MaxReadWorkBytes
 	// submitBatchSize bounds the reads of one step, and so the time for which a large message holds the loop.
 	submitBatchSize = 64
+	// A goroutine writes maxFlushedMessages to a stream before it returns to its own socket.
+	maxFlushedMessages = 3
 )
 
 // readStream is one StreamContexts call. One goroutine decodes and submits its requests. The goroutine that finishes
@@ -41,9 +43,13 @@ type readStream struct {
 	// unansweredCount reads have been submitted and not encoded.
 	unansweredCount atomic.Int64
 	hasEnded        atomic.Bool
+	// flushCount calls of flushResults are pending. The first one serves all.
+	flushCount atomic.Int64
 
 	// These fields belong to the goroutine that receives. batch holds the reads that are decoded and not submitted.
-	sendClock             admission.SendClock
+	sendClock admission.SendClock
+	// driver will get batch.
+	driver                *driver
 	batch                 []*read.Read
 	arrivedDuringOverload bool
 	// gateDelay is how long the current message has waited at the receiveGate.
@@ -106,6 +112,7 @@ func (r *readStream) receiveRequests() error {
 		}
 		if !hasBufferedMessage {
 			r.gateDelay = r.service.gate.waitForTurn(r.stream.Context(), turn)
+			r.driver = r.service.loops.selectDriver(r.caller)
 		}
 		if err := r.decodeMessage(message); err != nil {
 			r.submitBatch()
@@ -120,7 +127,7 @@ func (r *readStream) receiveRequests() error {
 
 // decodeMessage adds the requests of a ContextRequestBatch to r.batch, which it submits whenever that is full.
 func (r *readStream) decodeMessage(message []byte) error {
-	r.arrivedDuringOverload = r.service.driver.isOverloaded.Load()
+	r.arrivedDuringOverload = r.driver.isOverloaded.Load()
 	requests := wire.Reader{Rest: message}
 	for len(requests.Rest) > 0 {
 		if len(r.batch) == 0 {
@@ -128,7 +135,7 @@ func (r *readStream) decodeMessage(message []byte) error {
 				return err
 			}
 		}
-		now := r.service.driver.clock.getTime()
+		now := r.service.clock.getTime()
 		for len(r.batch) < submitBatchSize && requests.Next() {
 			if requests.Number == fieldnumber.ContextRequestBatchRequests {
 				r.batch = r.appendRead(r.batch, &requests, now)
@@ -136,6 +143,7 @@ func (r *readStream) decodeMessage(message []byte) error {
 		}
 		if len(r.batch) == submitBatchSize {
 			r.submitBatch()
+			r.driver = r.service.loops.selectDriver(r.caller)
 		}
 	}
 	if requests.IsMalformed {
@@ -147,7 +155,7 @@ func (r *readStream) decodeMessage(message []byte) error {
 func (r *readStream) submitBatch() {
 	if len(r.batch) > 0 {
 		r.unansweredCount.Add(int64(len(r.batch)))
-		r.service.driver.submitReads(r.caller, r.arrivedDuringOverload, r.batch...)
+		r.driver.submitReads(r.caller, r.arrivedDuringOverload, r.batch...)
 		r.batch = clearSlice(r.batch)
 	}
 }
@@ -255,13 +263,29 @@ func (r *readStream) recycleResults(results []*read.Read) {
 	r.spareResults = clearSlice(results)
 }
 
+// flushResults leaves the results to a goroutine that is flushing already, which wakes no thread.
 func (r *readStream) flushResults() {
+	if r.flushCount.Add(1) > 1 {
+		return
+	}
+	for range maxFlushedMessages {
+		requestedCount := r.flushCount.Load()
+		if !r.trySendResults() || r.hasEnded.Load() {
+			break
+		}
+		if r.flushCount.Add(-requestedCount) == 0 {
+			return
+		}
+	}
+	r.flushCount.Store(0)
+	wait.Notify(r.hasResults)
+}
+
+func (r *readStream) trySendResults() bool {
 	r.mutex.Lock()
 	size := min(r.resultBytes, resultBatchBytes)
 	r.mutex.Unlock()
-	if r.sender == nil || !r.sender.TrySendFunc(size, r.appendQuickResults) || r.hasEnded.Load() {
-		wait.Notify(r.hasResults)
-	}
+	return r.sender != nil && r.sender.TrySendFunc(size, r.appendQuickResults)
 }
 
 func (r *readStream) appendQuickResults(message []byte) []byte {

@@ -86,8 +86,9 @@ type Confirmer[T Tag] struct {
 }
 
 // New connects to the coordinators, which gatewayCount gateways share.
-func New[T Tag](coordinators membership.View, gatewayCount int, connect fanout.ConnectFunc, handler Handler[T]) *Confirmer[T] {
+func New[T Tag](coordinators membership.View, gatewayCount int, connect fanout.ConnectFunc, handler Handler[T], now time.Duration) *Confirmer[T] {
 	c := &Confirmer[T]{
+		now:         now,
 		connect:     connect,
 		handler:     handler,
 		members:     make([]member, coordinators.CountMembers()),

@@ -30,7 +30,7 @@ type sendingHandler struct{ Handler[liveTag] }
 func TestLookupThatCouldOverflowTheResponseBeginsANewBatch(t *testing.T) {
 	config := nodetest.NewConfig(t, cluster.Shape{ReplicaCount: 1})
 	connect := func(string, string, string, func([]byte, error)) Link { return silentLink{} }
-	router := NewRouter[liveTag](config, connect, sendingHandler{})
+	router := NewRouter[liveTag](config, connect, sendingHandler{}, 0)
 	for _, mebibytes := range []int{10, 20, 40, 1, 1} {
 		router.AddLookup(liveTag{}, genpinv1.Store_STORE_FEATURE, 1, &storewire.Lookup{Key: []byte("k"), ByteLimit: mebibytes << 20})
 	}

@@ -130,8 +130,8 @@ type Router[T Tag] struct {
 }
 
 // NewRouter starts with the replicas of the cluster file, until ApplyRoutes lists others.
-func NewRouter[T Tag](config *cluster.Config, connect ConnectFunc, handler Handler[T]) *Router[T] {
-	r := &Router[T]{connect: connect, handler: handler, configuredSites: map[string]string{}}
+func NewRouter[T Tag](config *cluster.Config, connect ConnectFunc, handler Handler[T], now time.Duration) *Router[T] {
+	r := &Router[T]{connect: connect, handler: handler, now: now, checkedAt: now, configuredSites: map[string]string{}}
 	for index, kind := range cluster.StoreKinds {
 		specification := config.GetStore(kind)
 		s := &r.stores[index]

@@ -60,6 +60,8 @@ var (
 type Options struct {
 	Config       *cluster.Config
 	Coordinators membership.View
+	// StartTime is the time of New.
+	StartTime time.Duration
 	// Site is the gateway's, or "".
 	Site    string
 	Timing  timing.Profile
@@ -186,10 +188,12 @@ func New(options Options) *Loop {
 		waitingQuota: admission.Quota{Limit: limits.MaxWaitingReadBytes},
 		rowQuota:     admission.Quota{Limit: limits.MaxRequestedWalkRows},
 		rowHoldTime:  limits.MaxWalkRowHoldTime,
-		maintainedAt: -maintenancePeriod,
+		maintainedAt: options.StartTime - maintenancePeriod,
+		now:          options.StartTime,
+		announcedAt:  options.StartTime,
 	}
-	l.confirmer = confirmation.New(options.Coordinators, len(options.Config.Gateways), options.Connect, confirmationHandler{l})
-	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l})
+	l.confirmer = confirmation.New(options.Coordinators, len(options.Config.Gateways), options.Connect, confirmationHandler{l}, l.now)
+	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l}, l.now)
 	l.tracker = selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow, l.router.HasShardPassed)
 	l.enableSites()
 	return l

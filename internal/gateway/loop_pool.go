@@ -1,0 +1,214 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/gateway/loop"
+	"github.com/bilmora/genpin/internal/gateway/scaling"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+// unusedLoopTimeout ends a loop that takes no reads, which closes its connections.
+const unusedLoopTimeout = 10 * time.Second
+
+// loopPool runs as many main loops as the load needs. See journal/gateway-loops.md.
+//
+// Each loop has its own connections, confirmations and limits, and a read stays in the loop that took it. The first loop
+// always runs, and speaks for the gateway in its health check. A further one takes reads only while it is healthy itself.
+type loopPool struct {
+	clock    clock
+	dialer   *node.Dialer
+	overflow *driver
+	metrics  *metrics
+	// selected has the drivers that take new reads. It is immutable, and never empty.
+	selected atomic.Pointer[[]*driver]
+	// options are those of the loops after the first.
+	options loop.Options
+
+	// updateMutex orders the start of a loop against updates and stop. It is never taken within a step.
+	updateMutex wait.Mutex
+	// routes is the latest update with routes, without its publication.
+	routes    *genpinv1.PublicationUpdate
+	isStopped bool
+
+	mutex sync.Mutex
+	// members[i] has the driver with index i.
+	members []*poolMember
+	// isResizing is set while a goroutine starts or ends loops.
+	isResizing bool
+	scaler     scaling.Scaler
+	scaledAt   time.Duration
+}
+
+// poolMember is one loop. The pool's mutex guards the fields after cancel.
+type poolMember struct {
+	driver *driver
+	cancel context.CancelFunc
+
+	isHealthy bool
+	readCount int
+	// usedAt is when the loop was last needed or had reads.
+	usedAt time.Duration
+}
+
+// start runs the first loop with options, whose callbacks only that loop calls.
+func (p *loopPool) start(ctx context.Context, options loop.Options) error {
+	p.options = options
+	p.options.OnPublication = func(uint64) {}
+	first := p.newMember(0, func() {})
+	first.isHealthy = true
+	p.members = []*poolMember{first}
+	p.selected.Store(&[]*driver{first.driver})
+	reportStatus := options.OnStatus
+	options.OnStatus = func(status loop.Status) {
+		status.ReadCount += p.rescale(ctx)
+		reportStatus(status)
+	}
+	return first.driver.start(ctx, p.dialer, options)
+}
+
+func (p *loopPool) newMember(index int, cancel context.CancelFunc) *poolMember {
+	return &poolMember{driver: &driver{clock: p.clock, index: index, overflow: p.overflow}, cancel: cancel, usedAt: p.clock.getTime()}
+}
+
+// selectDriver returns the driver for the next reads of c.
+func (p *loopPool) selectDriver(c *caller) *driver {
+	drivers := *p.selected.Load()
+	if len(drivers) == 1 {
+		return drivers[0]
+	}
+	return drivers[c.turn.Add(1)%uint32(len(drivers))]
+}
+
+// rescale adapts the number of loops to their recent load, and returns the number of reads in those after the first.
+func (p *loopPool) rescale(ctx context.Context) (readCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	now := p.clock.getTime()
+	var busyTime time.Duration
+	for _, member := range p.members {
+		busyTime += time.Duration(member.driver.busyTime.Swap(0))
+		readCount += member.readCount
+	}
+	p.scaler.ObservePeriod(busyTime, now-p.scaledAt)
+	p.scaledAt = now
+	for index, member := range p.members {
+		if index < p.scaler.GetLoopCount() || member.readCount > 0 {
+			member.usedAt = now
+		}
+	}
+	p.selectDriversLocked()
+	isLastUnused := now-p.members[len(p.members)-1].usedAt > unusedLoopTimeout
+	if !p.isResizing && (isLastUnused || len(p.members) < p.scaler.GetLoopCount()) {
+		p.isResizing = true
+		go p.resize(ctx)
+	}
+	return readCount
+}
+
+func (p *loopPool) selectDriversLocked() {
+	drivers := make([]*driver, 0, len(p.members))
+	for _, member := range p.members[:min(p.scaler.GetLoopCount(), len(p.members))] {
+		if member.isHealthy {
+			drivers = append(drivers, member.driver)
+		}
+	}
+	if !slices.Equal(drivers, *p.selected.Load()) {
+		p.selected.Store(&drivers)
+	}
+	p.metrics.loops.Set(float64(len(drivers)))
+}
+
+// resize starts the loops that are missing, or ends the last one if it is unused.
+func (p *loopPool) resize(ctx context.Context) {
+	p.updateMutex.Lock()
+	defer p.updateMutex.Unlock()
+	p.mutex.Lock()
+	memberCount := len(p.members)
+	neededCount := p.scaler.GetLoopCount()
+	last := p.members[memberCount-1]
+	isLastUnused := memberCount > neededCount && p.scaledAt-last.usedAt > unusedLoopTimeout
+	if isLastUnused {
+		p.members = p.members[:memberCount-1]
+	}
+	p.mutex.Unlock()
+
+	if isLastUnused {
+		last.driver.stop()
+		last.cancel()
+	}
+	for index := memberCount; index < neededCount && !p.isStopped; index++ {
+		// The only cause is a lack of file descriptors. The next period tries again.
+		if p.startLoop(ctx, index) != nil {
+			break
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isResizing = false
+}
+
+// startLoop adds a loop, which takes reads from its first confirmation on. The caller holds updateMutex.
+func (p *loopPool) startLoop(ctx context.Context, index int) error {
+	ctx, cancel := context.WithCancel(ctx)
+	member := p.newMember(index, cancel)
+	options := p.options
+	options.StartTime = p.clock.getTime()
+	options.OnLeader = func(int) { p.updateMember(func() { member.isHealthy = true }) }
+	options.OnStatus = func(status loop.Status) {
+		p.metrics.addCounts(status)
+		p.updateMember(func() {
+			member.isHealthy = status.Impairment == ""
+			member.readCount = status.ReadCount
+		})
+	}
+	if err := member.driver.start(ctx, p.dialer, options); err != nil {
+		cancel()
+		return err
+	}
+	if p.routes != nil {
+		member.driver.applyUpdate(p.routes)
+	}
+	p.updateMember(func() { p.members = append(p.members, member) })
+	return nil
+}
+
+func (p *loopPool) updateMember(change func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	change()
+	p.selectDriversLocked()
+}
+
+func (p *loopPool) listMembers() []*poolMember {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return slices.Clone(p.members)
+}
+
+func (p *loopPool) applyUpdate(update *genpinv1.PublicationUpdate) {
+	p.updateMutex.Lock()
+	defer p.updateMutex.Unlock()
+	if update.Routes != nil {
+		p.routes = &genpinv1.PublicationUpdate{Routes: update.Routes}
+	}
+	for _, member := range p.listMembers() {
+		member.driver.applyUpdate(update)
+	}
+}
+
+// stop fails all reads, present and future. It may be called again.
+func (p *loopPool) stop() {
+	p.updateMutex.Lock()
+	defer p.updateMutex.Unlock()
+	p.isStopped = true
+	for _, member := range p.listMembers() {
+		member.driver.stop()
+	}
+}
