@@ -76,7 +76,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	genpinv1.RegisterPlacementServiceServer(n.GRPC, placementService{coordinator: c})
 	// Every service that store nodes call is registered through c.callers.
 	genpinv1.RegisterCoordinatorServiceServer(c.callers, c)
-	genpinv1.RegisterHostServiceServer(c.callers, hostService{coordinator: c})
+	genpinv1.RegisterHostServiceServer(c.callers, hostService{relay: &progressRelay{coordinator: c}})
+	coordinatorpb.RegisterRelayServiceServer(n.GRPC, relayService{coordinator: c})
 	n.Metrics.MustRegister(statusCollector{c})
 
 	tasks, ctx := errgroup.WithContext(ctx)

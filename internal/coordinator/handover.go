@@ -93,7 +93,7 @@ func (c *coordinator) reportFitness(ctx context.Context, host *replication.Host)
 func (c *coordinator) isIsolatedFromOutbox() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > c.node.Timing.GetContactTimeout()+headFailureMargin
+	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > c.node.Timing.GetContactTimeout()+c.node.Timing.Extend(headFailureMargin, 8)
 }
 
 func (c *coordinator) areGatewaysSilent() bool {
@@ -119,7 +119,8 @@ func (c *coordinator) findSuccessor(ctx context.Context, l *leadership, backoff 
 	if !hasSilentShard {
 		*backoff = shardBackoff{}
 	}
-	if !hasSilentShard || leadershipAge < backoff.getDelay(l.term) {
+	// Between sites, the hosts need several round trips to reach a new leader.
+	if !hasSilentShard || leadershipAge < max(backoff.getDelay(l.term), c.node.Timing.Extend(0, 8)) {
 		return ""
 	}
 	members := c.node.Members.Coordinators.ListNames()

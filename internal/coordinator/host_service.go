@@ -13,7 +13,7 @@ const reportTimeout = time.Second
 // hostService implements HostService.
 type hostService struct {
 	genpinv1.UnimplementedHostServiceServer
-	coordinator *coordinator
+	relay *progressRelay
 }
 
 // progressStream is the coordinator's end of a progress call.
@@ -23,7 +23,10 @@ type progressStream interface {
 }
 
 func (s hostService) ReportHostProgress(stream genpinv1.HostService_ReportHostProgressServer) error {
-	return s.coordinator.serveProgress(stream, true)
+	if c := s.relay.coordinator; c.node.Spec.Site == "" {
+		return c.serveProgress(stream, true)
+	}
+	return s.relay.serveHost(stream.Context(), stream)
 }
 
 // ReportProgress treats the replica as a host that holds one shard, and cannot be told to hold others.

@@ -282,3 +282,33 @@ func TestAuditThroughTheFaultsOfSites(t *testing.T) {
 		})
 	})
 }
+
+func TestReportsLeaveASiteThroughItsCoordinator(t *testing.T) {
+	runAtSites(t, simulation.Options{}, simulation.SiteRoundTrips, func(c *simulation.Cluster) {
+		hosts := []string{"feature-0-2", "graph-0-2", "document-0-2"}
+		// measureDirectBytes returns what the hosts of site-2 send to the leader in 3 s, during which reads stay local.
+		measureDirectBytes := func() int {
+			initialBytes := c.CountBytes(hosts, []string{"coordinator-0"})
+			since := time.Now()
+			load := recordSiteLoad(c, time.Second, allSites[2:], func() { time.Sleep(2 * time.Second) })
+			load.requireLatency("site-2", leasedRead, since.Add(time.Second), 6*time.Millisecond)
+			load.requireAvailability("site-2")
+			status, err := c.Client.GetStatus(c.T.Context())
+			require.NoError(c.T, err)
+			for _, coordinator := range status.Coordinators {
+				for _, replica := range coordinator.Replicas {
+					require.True(c.T, replica.IsInSync, "%v", replica)
+				}
+			}
+			return c.CountBytes(hosts, []string{"coordinator-0"}) - initialBytes
+		}
+		// Each host may probe coordinator-0 once, to measure its distance.
+		const maxProbeBytes = 3 * 1000
+		require.Less(c.T, measureDirectBytes(), maxProbeBytes)
+		c.Pause("coordinator-2")
+		require.Greater(c.T, measureDirectBytes(), maxProbeBytes, "without a relay the hosts report by themselves")
+		c.Resume("coordinator-2")
+		time.Sleep(9 * time.Second)
+		require.Less(c.T, measureDirectBytes(), maxProbeBytes)
+	})
+}

@@ -3,6 +3,7 @@ package host
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -27,7 +28,10 @@ const (
 	coordinatorRetryDelay = 40 * time.Millisecond
 )
 
-var errCoordinatorSilent = errors.New("the coordinator sent no directive before the timeout")
+var (
+	errCoordinatorSilent = errors.New("the coordinator sent no directive before the timeout")
+	errRedirected        = errors.New("the host has found the leader by itself")
+)
 
 // reporter keeps one ReportHostProgress call open to the coordinator leader.
 type reporter struct {
@@ -87,7 +91,7 @@ func (p *reporter) handleTick() {
 	if call := p.call.Load(); call != nil && call.ctx.Err() == nil {
 		if silentTicks := call.silentTicks.Add(1); silentTicks > call.timeoutTicks.Load() {
 			call.cancel(errCoordinatorSilent)
-		} else if silentTicks > probeTicks {
+		} else if silentTicks > p.getProbeTicks(call.member) {
 			for _, member := range p.host.node.Members.Coordinators.ListMembers() {
 				if member != call.member {
 					go p.probeMember(call, member)
@@ -112,13 +116,14 @@ func (p *reporter) probeMember(call *progressCall, member membership.Member) {
 	defer cancel()
 	status, err := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
 	if err == nil && status.GetGroup().GetIsLeader() && call.silentTicks.Load() > probeTicks {
-		call.cancel(apierror.New(apierror.NotLeader, "%s is silent, and %s leads", call.member.Name, member.Name).With(apierror.KeyLeader, member.Name))
+		redirect := apierror.New(apierror.NotLeader, "%s is silent, and %s leads", call.member.Name, member.Name)
+		call.cancel(fmt.Errorf("%w: %w", errRedirected, redirect.With(apierror.KeyLeader, member.Name)))
 	}
 }
 
 func (p *reporter) runCalls(ctx context.Context) error {
 	members := p.host.node.Members.Coordinators.ListMembers()
-	for index, failureCount := 0, 0; ctx.Err() == nil; {
+	for index, failureCount := max(slices.IndexFunc(members, p.isRelay), 0), 0; ctx.Err() == nil; {
 		hasDirective, err := p.runCall(ctx, members[index])
 		if failureCount++; hasDirective && ctx.Err() == nil {
 			p.host.node.Logger.Info("progress call ended", "coordinator", members[index].Name, "error", err)
@@ -129,7 +134,11 @@ func (p *reporter) runCalls(ctx context.Context) error {
 		if next < 0 || next == index {
 			next = (index + 1) % len(members)
 		}
-		index = next
+		// A relay ends its calls when the leader changes, and forwards the next one.
+		hasLostLeader := hasDirective && apierror.GetReason(err) == apierror.NotLeader && !errors.Is(err, errRedirected)
+		if !hasLostLeader || !p.isRelay(members[index]) {
+			index = next
+		}
 		if failureCount > 0 && failureCount%len(members) == 0 && wait.Sleep(ctx, coordinatorRetryDelay) != nil {
 			break
 		}
@@ -158,6 +167,7 @@ func (p *reporter) runCall(ctx context.Context, member membership.Member) (hasDi
 		return false, getCause(ctx, err)
 	}
 	p.setStream(stream)
+	go p.returnToRelay(call)
 	for ; ; hasDirective = true {
 		directive, err := stream.Recv()
 		if err != nil {
