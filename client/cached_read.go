@@ -29,6 +29,8 @@ type encodedDocument struct {
 	// ranking has the other fields except cache_action, which is the last.
 	ranking []byte
 	action  genpinv1.CacheAction
+	// key is that of the body in the cache.
+	key uint64
 }
 
 // responseExpander restores the bodies that a gateway has omitted from a response.

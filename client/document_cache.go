@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/hashindex"
 )
 
 const (
@@ -21,8 +22,8 @@ const (
 	reservedEpochCount = 8
 	// maxEpochCount is far below the 32,768 epochs that a gateway can tell apart.
 	maxEpochCount = 4096
-	// cachedBodyOverheadBytes is about the memory of a body's map entry and key.
-	cachedBodyOverheadBytes = 96
+	// cachedBodyOverheadBytes is about the memory of a body's buckets and key.
+	cachedBodyOverheadBytes = 192
 	// prefetchedBodyBytes is the part of a body after which the hardware prefetcher keeps up.
 	prefetchedBodyBytes = 384
 )
@@ -47,7 +48,7 @@ type DocumentCache struct {
 	repeatedReadCount atomic.Int64
 
 	mutex  sync.RWMutex
-	bodies map[uint64]cachedBody
+	bodies hashindex.Table[cachedBody]
 	// epochs[0] has the number firstEpoch, and the last one is current.
 	epochs     []cacheEpoch
 	firstEpoch uint32
@@ -93,7 +94,7 @@ func NewDocumentCache(limitBytes int) *DocumentCache {
 		id:         binary.LittleEndian.Uint64(id[:]) | 1,
 		limitBytes: limitBytes,
 		seed:       maphash.MakeSeed(),
-		bodies:     map[uint64]cachedBody{},
+		bodies:     hashindex.New[cachedBody](),
 	}
 	c.beginEpoch()
 	return c
@@ -118,8 +119,8 @@ func (c *DocumentCache) beginEpoch() {
 
 func (c *DocumentCache) evictOldestEpoch() {
 	for _, key := range c.epochs[0].keys {
-		if c.bodies[key].epoch == c.firstEpoch {
-			delete(c.bodies, key)
+		if body, _ := c.bodies.Get(key); body.epoch == c.firstEpoch {
+			c.bodies.Delete(key)
 		}
 	}
 	c.sizeBytes -= c.epochs[0].sizeBytes
@@ -128,17 +129,18 @@ func (c *DocumentCache) evictOldestEpoch() {
 	c.firstEpoch++
 }
 
-func (c *DocumentCache) getKey(historyID uint64, header []byte) uint64 {
-	return maphash.Bytes(c.seed, header) ^ historyID
-}
-
-// loadBodies completes the documents that have CACHE_ACTION_LOAD, and reports whether the cache holds them all.
+// loadBodies sets each key, completes the documents that have CACHE_ACTION_LOAD, and reports whether the cache holds them all.
 func (c *DocumentCache) loadBodies(historyID uint64, documents []encodedDocument) bool {
 	c.mutex.RLock()
+	// Nearly every access misses the CPU's caches, so each kind has its own loop, in which the misses overlap.
+	for i := range documents {
+		documents[i].key = maphash.Bytes(c.seed, documents[i].header) ^ historyID
+		c.bodies.Prefetch(documents[i].key)
+	}
 	for i := range documents {
 		if document := &documents[i]; document.action == genpinv1.CacheAction_CACHE_ACTION_LOAD {
 			document.body = nil
-			if cached := c.bodies[c.getKey(historyID, document.header)]; cached.historyID == historyID {
+			if cached, _ := c.bodies.Get(document.key); cached.historyID == historyID {
 				document.body = cached.encoded
 				arena.Prefetch(cached.encoded[:min(len(cached.encoded), prefetchedBodyBytes)])
 			}
@@ -154,19 +156,19 @@ func (c *DocumentCache) loadBodies(historyID uint64, documents []encodedDocument
 	return true
 }
 
-// storeBodies keeps the documents that have CACHE_ACTION_STORE.
+// storeBodies keeps the documents that have CACHE_ACTION_STORE. It requires loadBodies.
 func (c *DocumentCache) storeBodies(historyID uint64, documents []encodedDocument) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, document := range documents {
 		if document.action == genpinv1.CacheAction_CACHE_ACTION_STORE {
-			c.storeBody(c.getKey(historyID, document.header), historyID, document.body)
+			c.storeBody(document.key, historyID, document.body)
 		}
 	}
 }
 
 func (c *DocumentCache) storeBody(key, historyID uint64, encoded []byte) {
-	body, isCached := c.bodies[key]
+	body, isCached := c.bodies.Get(key)
 	if isCached {
 		c.epochs[body.epoch-c.firstEpoch].sizeBytes -= body.getSize()
 		c.sizeBytes -= body.getSize()
@@ -180,7 +182,7 @@ func (c *DocumentCache) storeBody(key, historyID uint64, encoded []byte) {
 	}
 	body.historyID = historyID
 	body.epoch = c.getCurrentEpoch()
-	c.bodies[key] = body
+	c.bodies.Put(key, body)
 	current.sizeBytes += body.getSize()
 	c.sizeBytes += body.getSize()
 	if current.sizeBytes > c.limitBytes/epochsPerLimit {

@@ -49,5 +49,5 @@ func TestRangeOfEpochsStaysBoundedWhileBodiesAreReceivedAgain(t *testing.T) {
 	require.NoError(t, state.UnmarshalVT(*cache.encodedState.Load()))
 	require.EqualValues(t, 2*maxEpochCount, state.Epoch)
 	require.Less(t, state.Epoch-state.OldestEpoch, uint32(maxEpochCount))
-	require.Len(t, cache.bodies, 1)
+	require.Equal(t, 1, cache.bodies.Len())
 }

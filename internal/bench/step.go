@@ -28,6 +28,8 @@ const (
 	readBackDocumentCount = 100
 	readBackConcurrency   = 128
 	minSendInterval       = 80 * time.Microsecond
+	// maxPacerReadRate keeps a pacer's thread below half of a core.
+	maxPacerReadRate = 60_000
 )
 
 // Step is one measurement at one rate. Its exported fields and methods are for a Fault.
@@ -112,12 +114,17 @@ func (s *Step) generateLoad(ctx context.Context) error {
 	defer stopWrites()
 	var pacers sync.WaitGroup
 	s.ScaleReadRate(1)
-	pacers.Go(func() {
-		if r.options.Platform == nil {
-			preparePacerThread()
-		}
-		s.reader.generateReads(ctx, newPacer(1, s.getScaledReadRate, max(p.SendInterval, minSendInterval)), startTime)
-	})
+	// Independent Poisson processes add up to one.
+	readPacerCount := math.Ceil(s.GetReadRate() / maxPacerReadRate)
+	getPacerRate := func() float64 { return s.getScaledReadRate() / readPacerCount }
+	for index := range uint64(readPacerCount) {
+		pacers.Go(func() {
+			if r.options.Platform == nil {
+				preparePacerThread()
+			}
+			s.reader.generateReads(ctx, newPacer(1+index<<16, getPacerRate, max(p.SendInterval, minSendInterval)), startTime)
+		})
+	}
 	transactionRate := p.GetEventRate(s.rate) * 2 / float64(p.MinTransactionEvents+p.MaxTransactionEvents) / float64(r.options.getWorkerCount())
 	// Each site has a pacer, so that one whose producers are blocked holds no other back.
 	for site := range r.Sites {

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/hashindex"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 )
@@ -51,7 +52,7 @@ type Cache struct {
 	mutex        sync.Mutex
 	budget, size int
 	seed         maphash.Seed
-	locations    locationIndex
+	locations    hashindex.Table[bodyLocation]
 	// segments[0] has the number firstSegment.
 	segments     []cacheSegment
 	firstSegment uint32
@@ -62,7 +63,15 @@ type Cache struct {
 	missCount   int
 	// Scratch memory.
 	header []byte
-	found  []indexBucket
+	found  []foundBody
+}
+
+// bodyLocation is a range of a cache segment.
+type bodyLocation struct{ segment, start, end uint32 }
+
+type foundBody struct {
+	key uint64
+	bodyLocation
 }
 
 type cacheSegment struct {
@@ -74,7 +83,7 @@ type cacheSegment struct {
 // New returns a cache that holds up to budget bytes.
 func New(budget int) *Cache {
 	return &Cache{
-		budget: budget, seed: maphash.MakeSeed(), locations: newLocationIndex(),
+		budget: budget, seed: maphash.MakeSeed(), locations: hashindex.New[bodyLocation](),
 		bodyCollector: bodyCollector{newestGenerations: map[uint64]uint64{}},
 	}
 }
@@ -102,11 +111,11 @@ func (c *Cache) FindBodies(hits []Entry) {
 	c.found = c.found[:0]
 	for i := range hits {
 		key := c.getVersion(hits[i].ID, hits[i].Generation).getKey()
-		c.locations.prefetch(key)
-		c.found = append(c.found, indexBucket{key: key})
+		c.locations.Prefetch(key)
+		c.found = append(c.found, foundBody{key: key})
 	}
 	for i := range c.found {
-		if location, exists := c.locations.get(c.found[i].key); exists {
+		if location, exists := c.locations.Get(c.found[i].key); exists {
 			c.found[i].bodyLocation = location
 			hits[i].Body = c.getBody(location)
 			arena.PrefetchValue(&hits[i].Body[0])
@@ -133,7 +142,7 @@ func (c *Cache) AddBody(id []byte, generation uint64, stored []byte) []byte {
 	c.encodeHeader(id, generation)
 	version := c.getVersion(id, generation)
 	// Reads that are in flight together often miss the same body.
-	if location, exists := c.locations.get(version.getKey()); exists && bytes.HasPrefix(c.getBody(location), c.header) {
+	if location, exists := c.locations.Get(version.getKey()); exists && bytes.HasPrefix(c.getBody(location), c.header) {
 		return c.getBody(location)
 	}
 	c.recordAddition(version)
@@ -152,7 +161,7 @@ func (c *Cache) appendBody(version documentVersion, content []byte) []byte {
 	segment := &c.segments[len(c.segments)-1]
 	start := len(segment.data)
 	segment.data, segment.versions = append(append(segment.data, c.header...), content...), append(segment.versions, version)
-	c.locations.insert(version.getKey(), bodyLocation{c.firstSegment + uint32(len(c.segments)-1), uint32(start), uint32(start + size)})
+	c.locations.Put(version.getKey(), bodyLocation{c.firstSegment + uint32(len(c.segments)-1), uint32(start), uint32(start + size)})
 	body := segment.data[start:]
 	for c.size += cacheEntryOverheadBytes; c.size > c.budget && len(c.segments) > 0; {
 		c.dropOldestSegment()
@@ -163,8 +172,8 @@ func (c *Cache) appendBody(version documentVersion, content []byte) []byte {
 func (c *Cache) dropOldestSegment() {
 	oldest := c.segments[0]
 	for _, version := range oldest.versions {
-		if location, exists := c.locations.get(version.getKey()); exists && location.segment == c.firstSegment {
-			c.locations.remove(version.getKey())
+		if location, exists := c.locations.Get(version.getKey()); exists && location.segment == c.firstSegment {
+			c.locations.Delete(version.getKey())
 			c.recordEviction(version)
 		}
 	}

@@ -54,7 +54,7 @@ func (c *Cache) CollectBodies(floor uint64) {
 	number, oldest := c.firstSegment, c.segments[0]
 	for _, version := range oldest.versions {
 		// An addition may evict the segment, after which none of its bodies has a location.
-		if location, exists := c.locations.get(version.getKey()); exists && location.segment == number {
+		if location, exists := c.locations.Get(version.getKey()); exists && location.segment == number {
 			c.header = c.header[:0]
 			c.appendBody(version, oldest.data[location.start:location.end])
 		}
@@ -66,10 +66,10 @@ func (c *Cache) CollectBodies(floor uint64) {
 
 // removeLocation leaves the bytes of a body, if it is cached, to be dropped with its segment.
 func (c *Cache) removeLocation(key uint64) {
-	if location, exists := c.locations.get(key); exists {
+	if location, exists := c.locations.Get(key); exists {
 		size := int(location.end-location.start) + cacheEntryOverheadBytes
 		c.segments[location.segment-c.firstSegment].deadBytes += size
 		c.deadBytes += size
-		c.locations.remove(key)
+		c.locations.Delete(key)
 	}
 }

@@ -33,14 +33,11 @@ func TestCacheKeepsOnlyTheBodiesOfRetainedGenerations(t *testing.T) {
 			require.Less(t, cache.size, 3*(documentCount+retainedGenerations)*textBytes/2)
 		}
 		liveBytes := 0
-		for _, location := range cache.locations.buckets {
-			if location.end == 0 {
-				continue
-			}
+		for location := range cache.locations.Values() {
 			liveBytes += int(location.end-location.start) + cacheEntryOverheadBytes
 		}
 		require.LessOrEqual(t, liveBytes+cache.deadBytes, cache.size)
-		require.LessOrEqual(t, len(cache.newestGenerations), cache.locations.count)
+		require.LessOrEqual(t, len(cache.newestGenerations), cache.locations.Len())
 		if budget < 1<<30 {
 			continue
 		}
