@@ -79,6 +79,17 @@
 // Each member reports whether it reaches the outbox and the gateways, and package leadership moves the leadership to one
 // that does. A leader that hears no replica of a shard prefers a member that such a replica is calling.
 //
+// # Sites
+//
+// Lag has two scales. A replica is awaited if it keeps up with its siblings at the same site, to within milliseconds. It
+// must also be in sync with the newest replica anywhere, which allows it the leader's round trip to its site. A site with
+// most of its replicas out of sync is not awaited at all until it has kept up for a while, except for the shards that only
+// it has. So no site delays a publication by more than its distance and the limit of being in sync.
+//
+// A host reports to the coordinator at its own site. If the leader is at another one, that member forwards the calls of
+// all its hosts on one stream (progressRelay), and the leader serves each as if the host had made it. A host whose relay
+// is silent calls the leader itself.
+//
 // # Structure
 //
 // stateMachine, progress, freshness, sourceTracker and publisher are pure state machines. A leadership runs a publisher

@@ -47,6 +47,13 @@
 // the generation that wrote it. A schema is cached under the generation of its last change, which replicas report with
 // their results. A read therefore returns the columns that existed at its generation, and depends on the outbox for nothing.
 //
+// # Sites
+//
+// A query goes to a replica at the gateway's site for as long as one answers, and to the nearest other site once they have
+// refused it, or have taken longer than the round trip to that site. A read with max_staleness first falls back to a
+// generation that its site has. It waits through a failover that exceeds its bound, and while the site is cut off it is
+// answered without a lease.
+//
 // # Overload
 //
 // Package admission bounds, independently, the executing reads, the delay of their queue, and their memory. Connections

@@ -7,7 +7,7 @@ import (
 	"github.com/bilmora/genpin/internal/membership"
 )
 
-// minDistanceGain, plus a tenth of the distance, is the least improvement for which the leadership moves.
+// minDistanceGain, plus 3% of the distance, is the least improvement for which the leadership moves.
 const minDistanceGain = 2 * time.Millisecond
 
 // Reach is a member's position among the sites. It is the zero value in a cluster without sites.
@@ -66,5 +66,5 @@ func (r Reach) isFartherThan(other Reach) bool {
 	if r.IsPreferred != other.IsPreferred {
 		return other.IsPreferred
 	}
-	return r.Distance > other.Distance+other.Distance/10+minDistanceGain
+	return r.Distance > other.Distance+other.Distance/32+minDistanceGain
 }
