@@ -62,6 +62,15 @@ def test_silent_connection_is_replaced(cluster: dict[str, Any], is_async: bool, 
 
 
 @with_both_clients
+def test_busy_gateway_keeps_its_connection(cluster: dict[str, Any], is_async: bool) -> None:
+    """Any new connection would need a handshake and a result, which together take longer than the timeout."""
+    with Proxy(cluster["gateway_addresses"][0]) as proxy, open_reader(is_async, [proxy.address], timeout=5) as read:
+        check_customer(read)
+        proxy.response_delay_seconds = 2.2
+        check_customer(read)
+
+
+@with_both_clients
 def test_slow_gateway_is_avoided_until_it_recovers(cluster: dict[str, Any], is_async: bool) -> None:
     with (
         Proxy(cluster["gateway_addresses"][0]) as slow,

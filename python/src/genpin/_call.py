@@ -6,6 +6,7 @@ from collections.abc import Callable
 from genpin._endpoints import Endpoint, EndpointPool
 from genpin._errors import GenpinError, new_timeout_error
 from genpin._frames import READ_METHOD
+from genpin._throttle import new_throttle_error
 
 RETRY_DELAY_SECONDS = 0.02
 # The server's deadline is earlier than the caller's by up to this much, so that its error arrives in time.
@@ -100,6 +101,23 @@ class Call:
             return None
         self.wake_time = min(now + RETRY_DELAY_SECONDS, self.deadline)
         return self._add_attempt(self.pool.pick_endpoint(now, self._failed), now)
+
+    @property
+    def has_several_attempts(self) -> bool:
+        """Whether more than one server owes a result."""
+        return len(self._awaited) > 1
+
+    def handle_withholding(self, endpoint: Endpoint, now: float) -> Endpoint | None:
+        """Take back an attempt that was not sent to an overloaded gateway. Another gateway that works gets it."""
+        self._awaited.remove(endpoint)
+        self._failed.append(endpoint)
+        if self._awaited:
+            return None
+        other = self.pool.pick_endpoint(now, self._failed)
+        if other is None or (other.avoided_until > now and not other.has_answered_while_avoided()):
+            self.outcome = new_throttle_error()
+            return None
+        return self._add_attempt(other, now)
 
     def _handle_rejection(self, endpoint: Endpoint, is_shed: bool, now: float) -> Endpoint | None:
         self._rejection_count += 1

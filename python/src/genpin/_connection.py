@@ -92,10 +92,10 @@ class Connection:
             with contextlib.suppress(OSError):  # the next send reports a broken connection
                 self.socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, _MAX_UNSENT_BYTES)
 
-    def add_call(self, call_id: int, timeout_ms: int, request: bytes) -> None:
-        """Queue a call for the next flush."""
+    def add_call(self, call_id: int, timeout_ms: int, request: bytes, now: float) -> None:
+        """Queue a call for the next flush. timeout_ms counts from now."""
         batch = direct_pb2.CallBatch()
-        batch.calls.add(id=call_id, timeout_ms=timeout_ms, request=request)
+        batch.calls.add(id=call_id, timeout_ms=timeout_ms, request=request, send_time_us=int(now * 1e6))
         self._batch += batch.SerializeToString()  # concatenated batches are one batch
         if len(self._batch) >= _BATCH_BYTES:
             self._close_batch()
@@ -120,23 +120,23 @@ class Connection:
         except OSError as error:
             raise new_connection_error(self.address, error) from error
 
-    def receive_results(self) -> list[direct_pb2.CallResult]:
+    def receive_results(self) -> direct_pb2.CallResultBatch:
         """Read the socket once and return the results that are now complete."""
+        batch = direct_pb2.CallResultBatch()
         try:
             # This exceeds a TLS record, so no decrypted byte stays behind where poll cannot see it.
             data = self.socket.recv(RECEIVE_BYTES)
         except _WOULD_BLOCK:
-            return []
+            return batch
         except OSError as error:
             raise new_connection_error(self.address, error) from error
         if not data:
             raise new_connection_error(self.address, "the server closed the connection")
-        results: list[direct_pb2.CallResult] = []
         for kind, content in self._reader.add_bytes(data):
             if kind != KIND_MESSAGE:
                 raise convert_status(content)
-            results += direct_pb2.CallResultBatch.FromString(content).results[:]
-        return results
+            batch.MergeFromString(content)
+        return batch
 
     def close(self) -> None:
         """Close this process's file descriptors. Nothing is sent, so a forked child does not disturb its parent."""

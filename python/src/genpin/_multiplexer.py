@@ -11,11 +11,14 @@ from genpin._endpoints import Endpoint
 from genpin._errors import GenpinError, convert_error, new_closed_error, new_connection_error
 from genpin._frames import APPEND_METHOD, READ_METHOD
 from genpin._sites import maybe_start_survey
+from genpin._throttle import Throttle
 
 # A connection that owes results gets a ping after this much silence.
 PING_DELAY_SECONDS = 0.1
-# It is replaced if the ping gets no answer. The timeout doubles for each replacement in a row.
+# If the ping gets no answer, a connection for appends is replaced, and one for reads is checked. The timeout doubles
+# for each replacement in a row.
 PING_TIMEOUT_SECONDS = 0.5
+_CHECK_TIMEOUT_SECONDS = 8.0
 _MAX_DOUBLING_COUNT = 4
 # The rate that is assumed for a repeated append whose progress is not visible. It halves with each one that expires.
 _INITIAL_UPLOAD_BYTES_PER_SECOND = 64 << 10
@@ -34,9 +37,16 @@ class Link:
         self.method = method
         self.attempts: dict[int, tuple[Call, float, bool]] = {}
         """By id: the call, the time at which it was sent, and whether the attempt is a probe."""
+        self.is_closed = False
+        """Events of the same poll may still name a link that another has closed."""
         self.is_watched_for_writing = False
         self.activity_time = 0.0
         self.is_pinged = False
+        self.throttle = Throttle()
+        self.check: Link | None = None
+        """A new connection with only a ping. However busy a gateway is, it answers this link's own ping first."""
+        self.checked: Link | None = None
+        """The link whose check this one is."""
         self._replaces_silent_link = endpoint.silent_connection_count > 0
 
     def get_hidden_upload_seconds(self, call: Call) -> float:
@@ -68,6 +78,8 @@ class Link:
         """Return when the link needs a ping or, if it has got one, a replacement."""
         if not self.attempts or self.connection.is_dialing:
             return math.inf
+        if self.check is not None:
+            return self.activity_time + _CHECK_TIMEOUT_SECONDS
         if not self.is_pinged:
             return self.activity_time + PING_DELAY_SECONDS
         doubling_count = min(self.endpoint.silent_connection_count, _MAX_DOUBLING_COUNT)
@@ -142,6 +154,12 @@ class Multiplexer:
                 return
             self._links[endpoint, call.method] = link
             self._watcher.watch_link(link)
+        if link.throttle.should_withhold(
+            is_probe or call.has_several_attempts, len(link.attempts), link.is_pinged, now
+        ):
+            if not is_probe:
+                self._advance_call(call, call.handle_withholding(endpoint, now), now)
+            return
         if not link.attempts:
             link.record_activity(now)
             self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
@@ -155,7 +173,7 @@ class Multiplexer:
         if endpoint.is_bridged and not call.is_single_attempt:  # gRPC's timeout includes the upload
             timeout_seconds += link.get_hidden_upload_seconds(call)
         timeout_ms = int(min(max(timeout_seconds * 1000, 1), _MAX_TIMEOUT_MS))
-        link.connection.add_call(self._last_attempt_id, timeout_ms, call.request)
+        link.connection.add_call(self._last_attempt_id, timeout_ms, call.request, now)
         if link not in self._unflushed_links:
             self._unflushed_links.append(link)
 
@@ -192,6 +210,8 @@ class Multiplexer:
 
     def handle_writable(self, link: Link, now: float) -> None:
         """Continue a large request. That the peer takes it shows that it is alive."""
+        if link.is_closed:
+            return
         if link.method == APPEND_METHOD:
             for call, _, _ in link.attempts.values():
                 call.record_upload_progress(now)
@@ -204,15 +224,24 @@ class Multiplexer:
 
     def handle_readable(self, link: Link, now: float) -> None:
         """Receive results, or finish connecting."""
+        if link.is_closed:
+            return
         link.record_activity(now)
         try:
             if link.connection.is_dialing:
                 self._finish_dial(link, now)
                 return
-            results = link.connection.receive_results()
+            batch = link.connection.receive_results()
         except GenpinError as link_error:
             self._fail_link(link, link_error, now)
             return
+        results = batch.results[:]
+        if link.checked is not None:
+            if results:
+                self._replace_silent_link(link.checked, now)
+            return
+        self._end_check(link)
+        link.throttle.record_results(len(results), batch.is_overloaded, len(link.attempts), now)
         link.endpoint.silent_connection_count = 0
         if link.attempts:
             self.wake_time = min(self.wake_time, now + PING_DELAY_SECONDS)
@@ -245,15 +274,41 @@ class Multiplexer:
 
     def _close_link(self, link: Link) -> None:
         del self._links[link.endpoint, link.method]
+        self._end_check(link)
+        self._close_connection(link)
+
+    def _close_connection(self, link: Link) -> None:
+        link.is_closed = True
         if link in self._unflushed_links:
             self._unflushed_links.remove(link)
         self._watcher.unwatch_link(link)
         link.connection.close()
 
     def _fail_link(self, link: Link, error: GenpinError, now: float) -> None:
+        link = link.checked or link
         self._close_link(link)
         for call, _, is_probe in link.attempts.values():
             self._fail_attempt(call, link.endpoint, is_probe, error, now)
+
+    def _replace_silent_link(self, link: Link, now: float) -> None:
+        link.endpoint.silent_connection_count += 1
+        link.record_expiry(next(iter(link.attempts.values()))[0])
+        self._fail_link(link, new_connection_error(link.endpoint.address, "a ping got no answer"), now)
+
+    def _start_check(self, link: Link, now: float) -> None:
+        try:
+            link.check = Link(Connection(self._dialer, link.endpoint.address, link.method), link.endpoint, link.method)
+        except GenpinError as error:
+            self._fail_link(link, error, now)
+            return
+        link.check.checked = link
+        link.check.connection.add_ping()
+        self._watcher.watch_link(link.check)
+
+    def _end_check(self, link: Link) -> None:
+        if link.check is not None:
+            self._close_connection(link.check)
+            link.check = None
 
     def handle_time(self, poll_time: float, now: float) -> None:
         """Do what was due at poll_time, up to which the driver has reported the readable sockets.
@@ -261,10 +316,10 @@ class Multiplexer:
         A busy process can get here much later, and its own delay says nothing about a server.
         """
         for link in [link for link in self._links.values() if link.get_silence_deadline() <= poll_time]:
-            if link.is_pinged:
-                link.endpoint.silent_connection_count += 1
-                link.record_expiry(next(iter(link.attempts.values()))[0])
-                self._fail_link(link, new_connection_error(link.endpoint.address, "a ping got no answer"), now)
+            if link.is_pinged and link.method == READ_METHOD and link.check is None:
+                self._start_check(link, now)
+            elif link.is_pinged:
+                self._replace_silent_link(link, now)
             else:
                 link.connection.add_ping()
                 self._schedule_flush(link, now)
@@ -288,3 +343,5 @@ class Multiplexer:
         """Close the connections without using the watcher, whose event loop is closed or belongs to another process."""
         for link in list(self._links.values()):
             link.connection.close()
+            if link.check is not None:
+                link.check.connection.close()
