@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"slices"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -19,9 +21,11 @@ const (
 type Arena struct {
 	// Pool, if set, supplies and takes back the mappings.
 	Pool *Pool
+	// Directory, if set, makes the next mappings those of nameless files in it. The kernel may evict their pages.
+	Directory string
 
-	mappings [][]byte
-	size     int
+	mappings, fileMappings [][]byte
+	size                   int
 	// assignments set the slices that were planned since the last Commit, which need plannedBytes.
 	assignments  []func(mapping []byte)
 	plannedBytes int
@@ -48,15 +52,30 @@ func (a *Arena) Commit() error {
 	if a.assignments, a.plannedBytes = nil, 0; size == 0 {
 		return nil
 	}
-	mapping, err := a.obtainMapping(size)
+	mapping, err := a.addMapping(size)
 	if err != nil {
 		return err
 	}
-	a.mappings, a.size = append(a.mappings, mapping), a.size+size
 	for _, assign := range assignments {
 		assign(mapping)
 	}
 	return nil
+}
+
+func (a *Arena) addMapping(size int) ([]byte, error) {
+	if a.Directory != "" {
+		mapping, err := mapFile(a.Directory, size)
+		if err == nil {
+			a.fileMappings = append(a.fileMappings, mapping)
+		}
+		return mapping, err
+	}
+	mapping, err := a.obtainMapping(size)
+	if err == nil {
+		a.mappings = append(a.mappings, mapping)
+		a.size += size
+	}
+	return mapping, err
 }
 
 func (a *Arena) obtainMapping(size int) ([]byte, error) {
@@ -86,7 +105,7 @@ func Allocate[T any](arena *Arena, count int) (elements []T, err error) {
 	return elements, err
 }
 
-// Size returns the number of bytes allocated.
+// Size returns the number of bytes allocated outside files.
 func (a *Arena) Size() int { return a.size }
 
 // Release frees every allocation.
@@ -97,6 +116,9 @@ func (a *Arena) Release() {
 		} else {
 			unmap(mapping)
 		}
+	}
+	for _, mapping := range a.fileMappings {
+		_ = unix.Munmap(mapping) // Fails only for a slice that Mmap did not return.
 	}
 	*a = Arena{Pool: a.Pool}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Table is a growable array of rows that never move. A row is a fixed number of elements of T, which must not contain
-// pointers. Grow, CountBytes and Release need the caller's mutual exclusion. GetRow may run beside Grow.
+// pointers. Grow, SpillTo, CountBytes and Release need the caller's mutual exclusion. GetRow may run beside Grow.
 type Table[T any] struct {
 	arena     Arena
 	width     int
@@ -35,6 +35,9 @@ func (t *Table[T]) Grow(rowCount int) error {
 	return nil
 }
 
+// SpillTo sets Arena.Directory for the rows that Grow adds from now on.
+func (t *Table[T]) SpillTo(directory string) { t.arena.Directory = directory }
+
 // CountRows returns the number of valid rows.
 func (t *Table[T]) CountRows() int { return len(*t.chunks.Load()) * int(t.chunkRows) }
 
@@ -43,7 +46,7 @@ func (t *Table[T]) GetRow(row uint32) []T {
 	return (*t.chunks.Load())[row/t.chunkRows][int(row%t.chunkRows)*t.width:][:t.width]
 }
 
-// CountBytes returns the number of bytes allocated.
+// CountBytes returns the number of bytes allocated outside files.
 func (t *Table[T]) CountBytes() int { return t.arena.Size() }
 
 // Release frees every row.

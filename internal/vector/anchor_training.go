@@ -64,7 +64,7 @@ func (x *Index) discoverAnchors(ctx context.Context, sources view, seeds []merge
 	var queries []Query
 	failureCount := 0
 	for _, seed := range seeds {
-		if vector := x.records.getVector(x.records.getHeader(seed.record)); !isCovered(vector) {
+		if vector := x.records.getVector(seed.record); !isCovered(vector) {
 			queries = append(queries, Query{Vector: vector[:x.dimension], K: neighborCount, Generation: notDeleted - 1, Shards: shards})
 		}
 		if len(queries) < kernel.LaneCount {
@@ -94,7 +94,7 @@ func (x *Index) averageHits(hits []Hit) (center []float32, cosine float64) {
 	var members mean
 	vector := x.newOperand()
 	for _, hit := range hits {
-		vector.widen(x.kernels, x.records.getVector(x.records.getHeader(hit.record)))
+		vector.widen(x.kernels, x.records.getVector(hit.record))
 		members.add(&vector, x.computeRowWeight(vector.norm))
 	}
 	if center = members.computeCenter(); center == nil {

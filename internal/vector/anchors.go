@@ -110,7 +110,7 @@ func (w workers) classifyRows(ctx context.Context, anchors *anchorSet, rows []me
 				return err
 			}
 			records.prefetch(rows[min(i+1, end-1)].record)
-			nearest, _ := rowClassifier.findNearest(anchors, records.getVector(records.getHeader(rows[i].record)))
+			nearest, _ := rowClassifier.findNearest(anchors, records.getVector(rows[i].record))
 			visit(&rows[i], nearest, &rowClassifier.vector)
 		}
 		return nil

@@ -107,7 +107,7 @@ func (a *ApproximateIndex) addMissingRecords(first, end int) error {
 	records.mutex.Unlock()
 	var encoded capped.EncodedRow
 	for _, record := range missing {
-		if err := a.rows.EncodeRow(records.getVector(records.getHeader(record))[:a.owner.dimension], &encoded); err != nil {
+		if err := a.rows.EncodeRow(records.getVector(record)[:a.owner.dimension], &encoded); err != nil {
 			return err
 		}
 		if err := a.rows.AddRow(uint32(record), &encoded); err != nil {
@@ -190,7 +190,7 @@ func (e *encodedVector) getRow(approximate *ApproximateIndex, vector []float32) 
 
 // addEntries adds a new record to the approximate indexes. It needs RecordStore.mutex.
 func (x *Index) addEntries(record RecordID, encoded *encodedVector) error {
-	vector := x.records.getVector(x.records.getHeader(record))[:x.dimension]
+	vector := x.records.getVector(record)[:x.dimension]
 	for _, approximate := range x.listApproximates() {
 		if row := encoded.getRow(approximate, vector); row != nil {
 			if err := approximate.rows.AddRow(uint32(record), row); err != nil {

@@ -103,8 +103,7 @@ func (a *approximateSearch) rankFinalists() {
 			if i+lookahead < len(a.finalists) {
 				records.prefetch(RecordID(a.finalists[i+lookahead].Row))
 			}
-			header := records.getHeader(row.record)
-			row.score = a.index.computeScore(&a.vector, records.getVector(header), header.norm)
+			row.score = a.index.computeScore(&a.vector, records.getVector(row.record), records.getHeader(row.record).norm)
 		}
 		a.ranked = append(a.ranked, rankedRow{row, min(max(row.score, finalist.LowerBound), finalist.UpperBound)})
 	}

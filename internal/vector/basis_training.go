@@ -78,7 +78,7 @@ func (x *Index) gatherUnitVectors(rows []mergeRow) matrix {
 	for i, row := range rows {
 		header := x.records.getHeader(row.record)
 		vector := splitVector{unit: units.getRow(i)}
-		vector.setUnit(x.records.getVector(header), header.norm)
+		vector.setUnit(x.records.getVector(row.record), header.norm)
 	}
 	return units
 }
@@ -114,7 +114,7 @@ func (x *Index) measureRerankShare(a *algebra, sample *trainingSample, rows []me
 	}
 	passedCount := 0
 	for i, row := range rows {
-		vector.prepare(x.kernels, x.records.getVector(x.records.getHeader(row.record)), math.MaxInt8)
+		vector.prepare(x.kernels, x.records.getVector(row.record), math.MaxInt8)
 		norm := x.computeWeightedNorm(vector.norm)
 		radius := float64(x.computeRowScale(&vector).Radius)
 		for probe, factor := range factors {

@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/bilmora/genpin/internal/vector/kernel"
 	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
@@ -87,10 +85,7 @@ func BenchmarkSearch(b *testing.B) {
 func BenchmarkRealVectors(b *testing.B) {
 	for _, prefix := range filepath.SplitList(os.Getenv("GENPIN_VECTOR_SETS")) {
 		b.Run(filepath.Base(prefix), func(b *testing.B) {
-			rows, err := vectortest.ReadVectors(prefix + "-base.fvecs")
-			require.NoError(b, err)
-			queries, err := vectortest.ReadVectors(prefix + "-query.fvecs")
-			require.NoError(b, err)
+			rows, queries := readVectorSet(b, prefix)
 			measureBatchSizes(b, loadModel(b, nil, len(rows), vectortest.NewCycle(rows)), vectortest.NewCycle(queries))
 		})
 	}

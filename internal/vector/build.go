@@ -143,6 +143,7 @@ func (m *mergeInput) buildSegment(ctx context.Context, target layout, isMember f
 	s.basis = target.basis
 	order, firstGroups, firstRows := s.arrangeRows(m.rows, isMember)
 	rowCount, assignedCount := len(order), len(order)*min(anchors.count(), 1)
+	s.arena.Directory = m.index.records.chooseDirectory(rowCount)
 	// One mapping lets the small tables share huge pages.
 	offheap.Plan(&s.arena, &s.firstGroups, len(firstGroups))
 	offheap.Plan(&s.arena, &s.firstRows, len(firstRows))

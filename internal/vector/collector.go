@@ -97,7 +97,7 @@ func (c *collector) raiseThreshold() {
 
 func (c *collector) scoreCandidates(candidates []candidate) {
 	records := c.index.records
-	rerankLookahead := max(rerankLookaheadBytes/records.recordBytes, 1)
+	rerankLookahead := max(rerankLookaheadBytes/(4*records.width), 1)
 	for i := -rerankLookahead; i < len(candidates); i++ {
 		if i+rerankLookahead < len(candidates) {
 			records.prefetch(RecordID(candidates[i+rerankLookahead]))
@@ -106,7 +106,7 @@ func (c *collector) scoreCandidates(candidates []candidate) {
 			continue
 		}
 		if header := records.getHeader(RecordID(candidates[i])); header.isVisible(c.generation) && slices.Contains(c.shardIDs, header.shardID) {
-			c.add(scoredRow{c.index.computeScore(c.query, records.getVector(header), header.norm), RecordID(candidates[i])})
+			c.add(scoredRow{c.index.computeScore(c.query, records.getVector(RecordID(candidates[i])), header.norm), RecordID(candidates[i])})
 		}
 	}
 }

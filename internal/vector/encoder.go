@@ -37,15 +37,15 @@ func (x *Index) encodeRowRange(ctx context.Context, target *segment, rows []uint
 		}
 		if target.basis == nil {
 			for _, row := range batch {
-				scratch.prepare(x.kernels, x.records.getVector(x.records.getHeader(target.rows[row].record)), math.MaxInt8)
+				scratch.prepare(x.kernels, x.records.getVector(target.rows[row].record), math.MaxInt8)
 				scratch.storeCodes(target.codes[int(row)*x.stride:])
 				target.scales[row] = x.computeRowScale(&scratch)
 			}
 			continue
 		}
 		for i, row := range batch {
-			header := x.records.getHeader(target.rows[row].record)
-			vectors[i].setUnit(x.records.getVector(header), header.norm)
+			record := target.rows[row].record
+			vectors[i].setUnit(x.records.getVector(record), x.records.getHeader(record).norm)
 		}
 		target.basis.setCoordinates(vectors[:len(batch)])
 		for i, row := range batch {

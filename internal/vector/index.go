@@ -41,6 +41,9 @@ type Options struct {
 	Metric    Metric
 	// Kernels defaults to the fastest set that the CPU supports. It never changes a result.
 	Kernels *kernel.Set
+	// SpillDirectory, if set, is where a large store keeps its float32 vectors and the codes of exact search, in nameless
+	// files. The kernel caches them as far as memory allows.
+	SpillDirectory string
 }
 
 // NewOptions returns the Options of a vector of the schema.
@@ -198,7 +201,7 @@ func (x *Index) addRecord(record RecordID, labels [][]byte, properties []byte, e
 		x.requestMerge()
 	}
 	header := x.records.getHeader(record)
-	x.insertion.prepare(x.kernels, x.records.getVector(header), math.MaxInt8)
+	x.insertion.prepare(x.kernels, x.records.getVector(record), math.MaxInt8)
 	x.openTail.appendRow(record, header.created, &x.insertion, x.computeRowScale(&x.insertion), labels, properties)
 	x.locations.moveRecord(x.openTail, x.openTail.rowCount.Load()-1)
 	x.recordChanges(1)

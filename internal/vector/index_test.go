@@ -197,7 +197,7 @@ func TestBoundsHoldForEveryRow(t *testing.T) {
 				bounds.reset(live.anchors, &query.vector)
 				bounds.splitQuery((bounds.nearest + trial%2) % live.clusterCount)
 				for row, member := range live.assignments {
-					score := query.vector.gain * computeReferenceDot(query.padded, index.records.getVector(index.records.getHeader(live.rows[row].record)))
+					score := query.vector.gain * computeReferenceDot(query.padded, index.records.getVector(live.rows[row].record))
 					dot := query.vector.Offset
 					for j, code := range query.vector.Codes[:dimension] {
 						dot += int32(code) * int32(live.codes[row*index.stride+j])

@@ -63,7 +63,7 @@ func NewRecordStore(options Options) (*RecordStore, error) {
 		return nil, err
 	}
 	r := &RecordStore{space: space, readers: new(sync.WaitGroup)}
-	r.recordTable = newRecordTable(r.space.width)
+	r.recordTable = newRecordTable(r.space.width, options.SpillDirectory)
 	r.widened = r.space.newOperand()
 	return r, nil
 }

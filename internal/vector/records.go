@@ -1,6 +1,7 @@
 package vector
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"sync/atomic"
@@ -20,9 +21,15 @@ const (
 	expired    = 0
 )
 
-const recordChunkBytes = 4 << 20
+const (
+	headerChunkBytes = 2 << 20
+	vectorChunkBytes = 4 << 20
+	// With Options.SpillDirectory, the vectors after the first defaultSpillBytes are in files. So is a segment of exact
+	// search with more rows than those. A smaller store keeps the speed of huge pages.
+	defaultSpillBytes = 1 << 30
+)
 
-// recordHeader is one cache line. The row's vector follows it.
+// recordHeader is one cache line.
 type recordHeader struct {
 	created uint64
 	deleted atomic.Uint64
@@ -45,35 +52,46 @@ func (h *recordHeader) isVisible(generation uint64) bool {
 // The other methods need only a record that has not been reclaimed.
 type recordTable struct {
 	// width is the dimension rounded up to kernel.ExactWidth; the padding is zero.
-	width        int
-	recordBytes  int
-	chunkRecords uint32
-	chunks       atomic.Pointer[[][]byte]
-	blocks       arena.Arena
+	width   int
+	headers *offheap.Table[recordHeader]
+	vectors *offheap.Table[float32]
+	blocks  arena.Arena
 
-	arena       offheap.Arena
+	// The records from spillCount on have their vectors in spillDirectory.
+	spillDirectory string
+	spillCount     int
+
 	usedCount   int
 	freeRecords []RecordID
 }
 
-func newRecordTable(width int) *recordTable {
-	t := &recordTable{width: width, recordBytes: int(unsafe.Sizeof(recordHeader{})) + 4*width}
-	t.chunkRecords = uint32(recordChunkBytes / t.recordBytes)
-	t.chunks.Store(new([][]byte))
-	return t
+func newRecordTable(width int, spillDirectory string) *recordTable {
+	return &recordTable{
+		width:          width,
+		headers:        offheap.NewTable[recordHeader](1, headerChunkBytes),
+		vectors:        offheap.NewTable[float32](width, vectorChunkBytes),
+		spillDirectory: spillDirectory,
+		spillCount:     defaultSpillBytes / (4 * width),
+	}
+}
+
+// chooseDirectory returns the offheap.Arena.Directory of memory that extends to rowCount rows.
+func (t *recordTable) chooseDirectory(rowCount int) string {
+	if rowCount <= t.spillCount {
+		return ""
+	}
+	return t.spillDirectory
 }
 
 func (t *recordTable) getHeader(record RecordID) *recordHeader {
-	chunk := (*t.chunks.Load())[uint32(record)/t.chunkRecords]
-	return (*recordHeader)(unsafe.Pointer(&chunk[int(uint32(record)%t.chunkRecords)*t.recordBytes]))
+	return &t.headers.GetRow(uint32(record))[0]
 }
 
-func (t *recordTable) getVector(header *recordHeader) []float32 {
-	return unsafe.Slice((*float32)(unsafe.Add(unsafe.Pointer(header), unsafe.Sizeof(*header))), t.width)
-}
+func (t *recordTable) getVector(record RecordID) []float32 { return t.vectors.GetRow(uint32(record)) }
 
 func (t *recordTable) prefetch(record RecordID) {
-	kernel.Prefetch(unsafe.Pointer(t.getHeader(record)), t.recordBytes)
+	arena.PrefetchValue(t.getHeader(record))
+	kernel.Prefetch(unsafe.Pointer(&t.getVector(record)[0]), 4*t.width)
 }
 
 func (t *recordTable) getBlock(header *recordHeader) []byte {
@@ -97,13 +115,9 @@ func (t *recordTable) allocate(id, payload []byte) (RecordID, error) {
 	if last := len(t.freeRecords) - 1; last >= 0 {
 		record, t.freeRecords = t.freeRecords[last], t.freeRecords[:last]
 	} else {
-		if chunks := *t.chunks.Load(); t.usedCount == len(chunks)*int(t.chunkRecords) {
-			chunk, err := offheap.Allocate[byte](&t.arena, recordChunkBytes)
-			if err != nil {
-				return 0, err
-			}
-			chunks = append(chunks, chunk)
-			t.chunks.Store(&chunks)
+		t.vectors.SpillTo(t.chooseDirectory(t.usedCount + 1))
+		if err := errors.Join(t.headers.Grow(t.usedCount+1), t.vectors.Grow(t.usedCount+1)); err != nil {
+			return 0, err
 		}
 		t.usedCount++
 	}
@@ -125,9 +139,12 @@ func (t *recordTable) freeBlocks(records []RecordID) {
 	}
 }
 
-func (t *recordTable) countBytes() int { return t.arena.Size() + int(t.blocks.MappedBytes()) }
+func (t *recordTable) countBytes() int {
+	return t.headers.CountBytes() + t.vectors.CountBytes() + int(t.blocks.MappedBytes())
+}
 
 func (t *recordTable) release() {
-	t.arena.Release()
+	t.headers.Release()
+	t.vectors.Release()
 	t.blocks.Close()
 }

@@ -84,7 +84,7 @@ func (s *Shard) Insert(row Row) (RecordID, error) {
 		return 0, err
 	}
 	header := r.getHeader(record)
-	stored := r.getVector(header)
+	stored := r.getVector(record)
 	copy(stored, row.Vector)
 	r.widened.widen(r.space.kernels, stored)
 	header.shardID = s.id
@@ -186,7 +186,7 @@ func (s *Shard) ReadRow(record RecordID, generation uint64, read func(payload []
 		return err
 	}
 	header := r.getHeader(record)
-	read(r.getBlock(header)[header.idLength:], r.getVector(header)[:r.space.dimension])
+	read(r.getBlock(header)[header.idLength:], r.getVector(record)[:r.space.dimension])
 	return nil
 }
 

@@ -65,7 +65,7 @@ func checkTileBounds(t *testing.T, index *Index, vector []float32) {
 	index.kernels.ScoreTiles(live.tiles, 0, len(live.rows), []kernel.TileQuery{split.head}, bounds, 0)
 	worker := index.newScanner()
 	for row, summary := range live.rows {
-		score := query.vector.gain * computeReferenceDot(query.padded, index.records.getVector(index.records.getHeader(summary.record)))
+		score := query.vector.gain * computeReferenceDot(query.padded, index.records.getVector(summary.record))
 		worker.rows[0] = uint32(row)
 		worker.scoreRemainders(split, &live.segment, 1, 0)
 		tileBound := (float64(bounds[row]) + 0.5) / boundUnit * split.norm
