@@ -50,7 +50,7 @@ type ApproximateIndex struct {
 	owner *Index
 	rows  *capped.Index
 
-	// mutex keeps Close from running beside a removal of records, and guards isClosed.
+	// mutex serializes Close and compactions, and guards isClosed.
 	mutex    wait.Mutex
 	isClosed bool
 }
@@ -66,6 +66,9 @@ func (x *Index) BuildDefinition(ctx context.Context, encoded []byte) (*Approxima
 	recordCount, err := x.attachApproximate(built)
 	if err == nil {
 		err = capped.RunBatches(ctx, recordCount, built.addMissingRecords)
+	}
+	if err == nil {
+		err = built.compact(ctx, nil)
 	}
 	if err != nil {
 		built.Close()
@@ -117,18 +120,35 @@ func (a *ApproximateIndex) addMissingRecords(first, end int) error {
 	return nil
 }
 
-// removeRecords returns once no search can read records.
-func (a *ApproximateIndex) removeRecords(records []RecordID) error {
+// compact returns once no search can read the dropped records.
+func (a *ApproximateIndex) compact(ctx context.Context, dropped []RecordID) error {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.isClosed || len(records) == 0 {
+	if a.isClosed {
 		return nil
 	}
-	rows := make([]uint32, len(records))
-	for i, record := range records {
+	rows := make([]uint32, len(dropped))
+	for i, record := range dropped {
 		rows[i] = uint32(record)
 	}
-	return a.rows.RemoveRows(rows)
+	return a.rows.Compact(ctx, rows)
+}
+
+// removeEntries takes the records that a merge dropped, and returns those that no approximate index refers to any more.
+// Compaction copies every entry, so it waits for a full merge. It needs x.mergeMutex.
+func (x *Index) removeEntries(ctx context.Context, dropped []RecordID, kind mergeKind) ([]RecordID, error) {
+	x.droppedRecords = append(x.droppedRecords, dropped...)
+	for _, approximate := range x.listApproximates() {
+		if kind == minorMerge {
+			return nil, nil
+		}
+		if err := approximate.compact(ctx, x.droppedRecords); err != nil {
+			return nil, err
+		}
+	}
+	reusable := x.droppedRecords
+	x.droppedRecords = nil
+	return reusable, nil
 }
 
 // Close waits for the running searches and frees the index. Later searches of it fail with ErrClosed. It is idempotent.

@@ -75,7 +75,7 @@ func newRecallFixture(b *testing.B, rowCount int, getRow func(int) []float32) (f
 	f.index.PrepareSearches(b.Context())
 	loaded := vectortest.MeasureProcessTime()
 	f.approximate = buildDefinition(b, f.index, encoded)
-	fmt.Printf("%d x %d: training %.0f CPU s, exact index %.0f CPU s, %.0f CPU us and %d bytes a row, definition %d bytes\n",
+	fmt.Printf("%d x %d: training %.0f CPU s, exact index %.0f CPU s, %.0f CPU us and %d B a row, definition %d B\n",
 		rowCount, options.Dimension, (trained - start).Seconds(), (loaded - trained).Seconds(),
 		(vectortest.MeasureProcessTime()-loaded).Seconds()*1e6/float64(rowCount),
 		f.approximate.rows.CountBytes()/rowCount, len(encoded))
@@ -85,7 +85,8 @@ func newRecallFixture(b *testing.B, rowCount int, getRow func(int) []float32) (f
 func (f *recallFixture) setQueries(vectors [][]float32, filters [][]string) {
 	f.queries = nil
 	for _, vector := range vectors {
-		f.queries = append(f.queries, Query{Generation: 1, Vector: vector, K: 20, Shards: []*Shard{f.shard}, Filters: filters})
+		query := Query{Generation: 1, Vector: vector, K: 20, Shards: []*Shard{f.shard}, Filters: filters}
+		f.queries = append(f.queries, query)
 	}
 	f.expected = f.searchAll(f.queries)
 }

@@ -206,6 +206,38 @@ func TestApproximateResultsAreStableUnderConcurrentChanges(t *testing.T) {
 	require.Less(t, index.records.usedCount, 2500)
 }
 
+// A definition for very many rows ranks by estimates, and so does not read the vectors, which are in files here.
+func TestLargeStoreSpillsAndSkipsItsVectors(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	draw := vectortest.NewClustered(256, 10, 0.7)
+	options := Options{Dimension: 256, Metric: Cosine}
+	spilling := options
+	spilling.SpillDirectory = t.TempDir()
+	m := newModel(t, spilling, options)
+	m.indexes[0].records.spillCount = 0
+	for number := range 1000 {
+		m.put(fmt.Sprint(number), draw(random), 1)
+	}
+	m.merge()
+	query := Query{Generation: 1, Vector: draw(random), K: 10}
+	m.check([]Query{query})
+	require.Zero(t, m.indexes[0].records.vectors.CountBytes()+m.indexes[0].view.getLive().arena.Size())
+
+	encoded := trainDefinition(t, options, 1e8, 200, func() []float32 { return draw(random) })
+	query.Approximate = buildDefinition(t, m.indexes[0], encoded)
+	query.Effort = MaxEffort - 1
+	m.indexes[0].stopMerging()
+	m.indexes[0].merger.Wait()
+	for _, row := range m.rows {
+		clear(m.indexes[0].records.getVector(row.records[0]))
+	}
+	hits := m.search(query)[0].Hits
+	require.Len(t, hits, query.K)
+	for rank, expected := range m.searchByBruteForce(query) {
+		require.InDelta(t, expected.Score, hits[rank].Score, 0.002)
+	}
+}
+
 func TestApproximateIndexRefusesBadCalls(t *testing.T) {
 	options := Options{Dimension: 2, Metric: Cosine}
 	m := newModel(t, options, options)

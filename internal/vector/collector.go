@@ -105,8 +105,9 @@ func (c *collector) scoreCandidates(candidates []candidate) {
 		if i < 0 {
 			continue
 		}
-		if header := records.getHeader(RecordID(candidates[i])); header.isVisible(c.generation) && slices.Contains(c.shardIDs, header.shardID) {
-			c.add(scoredRow{c.index.computeScore(c.query, records.getVector(RecordID(candidates[i])), header.norm), RecordID(candidates[i])})
+		record := RecordID(candidates[i])
+		if header := records.getHeader(record); header.isVisible(c.generation) && slices.Contains(c.shardIDs, header.shardID) {
+			c.add(scoredRow{c.index.computeScore(c.query, records.getVector(record), header.norm), record})
 		}
 	}
 }

@@ -98,13 +98,15 @@ type Index struct {
 	// lastBulkInsert is the time at which the last reserved bulk insert is due.
 	lastBulkInsert time.Time
 
-	// mergeMutex serializes merges and guards mergingExpiredCount, training and spareMemory.
+	// mergeMutex serializes merges and guards mergingExpiredCount, droppedRecords, training and spareMemory.
 	mergeMutex sync.Mutex
 	// mergingExpiredCount rows had expired when the running merge began. It frees their payloads whether or not it drops them.
 	mergingExpiredCount int
-	training            trainingRecord
-	spareMemory         offheap.Pool
-	mergeRequest        chan struct{}
+	// droppedRecords are in no segment, but may be in an approximate index.
+	droppedRecords []RecordID
+	training       trainingRecord
+	spareMemory    offheap.Pool
+	mergeRequest   chan struct{}
 	// awaitedMerges carries a channel of each caller of PrepareSearches, which the merger closes. mergeWaiterCount counts those callers.
 	awaitedMerges    chan chan struct{}
 	mergeWaiterCount atomic.Int32

@@ -292,7 +292,7 @@ func TestRetractionDuringMerge(t *testing.T) {
 		m.put(fmt.Sprint("new", id), m.rows[id].Vector, 3)
 	}
 	m.check(queries)
-	index.finishMerge(sources, result)
+	require.NoError(t, index.finishMerge(t.Context(), sources, result, fullMerge))
 	m.check(queries)
 }
 

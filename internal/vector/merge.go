@@ -154,6 +154,16 @@ const (
 func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 	x.mergeMutex.Lock()
 	defer x.mergeMutex.Unlock()
+	err := x.runMerge(ctx, kind)
+	if err != nil && ctx.Err() == nil {
+		x.mutex.Lock()
+		x.mergeError = fmt.Errorf("merge vector segments: %w", err)
+		x.mutex.Unlock()
+	}
+	return err
+}
+
+func (x *Index) runMerge(ctx context.Context, kind mergeKind) error {
 	sources, baseGeneration, err := x.beginMerge(kind)
 	if err != nil {
 		return err
@@ -161,23 +171,13 @@ func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {
 	start := time.Now()
 	result, err := x.buildSegments(ctx, sources, baseGeneration, kind)
 	if err != nil {
-		if ctx.Err() == nil {
-			x.setMergeError(err)
-		}
 		return err
 	}
 	if len(result.sorted[0].rows) > len(sources.getLive().rows)*17/16 {
 		// While the index grows, the spare mappings that this merge left are too small for the next as well.
 		x.spareMemory.Trim(time.Since(start))
 	}
-	x.finishMerge(sources, result)
-	return nil
-}
-
-func (x *Index) setMergeError(err error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.mergeError = fmt.Errorf("merge vector segments: %w", err)
+	return x.finishMerge(ctx, sources, result, kind)
 }
 
 // beginMerge returns segments that no longer change, and the base generation of their successors.
@@ -196,7 +196,7 @@ func (x *Index) beginMerge(kind mergeKind) (view, uint64, error) {
 }
 
 // finishMerge replaces sources by result, and frees what the searches of sources were still using.
-func (x *Index) finishMerge(sources view, result mergeResult) {
+func (x *Index) finishMerge(ctx context.Context, sources view, result mergeResult, kind mergeKind) error {
 	for _, built := range subtractSegments(result.sorted, sources.sorted) {
 		x.numberSegment(&built.segment)
 	}
@@ -207,12 +207,7 @@ func (x *Index) finishMerge(sources view, result mergeResult) {
 	x.mutex.Unlock()
 	sources.readers.Wait()
 	releaseSegments(subtractSegments(sources.sorted, result.sorted))
-	for _, approximate := range x.listApproximates() {
-		if err := approximate.removeRecords(result.dropped); err != nil {
-			// Some entries still refer to the records, so they are never reused.
-			result.dropped = nil
-			x.setMergeError(err)
-		}
-	}
-	x.records.reclaim(x.mergingExpiredCount, result.dropped)
+	reusable, err := x.removeEntries(ctx, result.dropped, kind)
+	x.records.reclaim(x.mergingExpiredCount, reusable)
+	return err
 }

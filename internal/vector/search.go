@@ -125,6 +125,9 @@ func (x *Index) GetEfficientBatchSize() int {
 	defer x.viewMutex.Unlock()
 	live := x.view.getLive()
 	switch {
+	// Approximate searches share no work.
+	case len(x.listApproximates()) > 0:
+		return 1
 	case len(live.codes) < minBatchedBytes || live.clusterCount > 0 && x.getWeakShare() <= 0.5:
 		return 1
 	case live.basis != nil:

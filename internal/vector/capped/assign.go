@@ -8,13 +8,8 @@ import (
 )
 
 const (
-	// maxCopyCount is the capacity of a listSet.
-	maxCopyCount = 4
 	// noList marks an unused element of a listSet.
 	noList = math.MaxUint32
-)
-
-var (
 	// A row has an entry in rowCopyCount lists, and a centroid in centroidCopyCount groups.
 	rowCopyCount      = 4
 	centroidCopyCount = 3
@@ -25,7 +20,7 @@ var (
 )
 
 // listSet is the lists of a row, followed by noList.
-type listSet [maxCopyCount]uint32
+type listSet [rowCopyCount]uint32
 
 func (s *listSet) getLists() []uint32 {
 	if count := slices.Index(s[:], noList); count >= 0 {
@@ -63,9 +58,9 @@ func selectNearest(lists []rankedList, count int) []rankedList {
 // that is most orthogonal to the earlier residuals, so a query that misses one list tends to reach another.
 // It overwrites p.
 func assignLists(p *probe, centroids codeMatrix, candidates []rankedList, copyCount int) listSet {
-	lists := make([]uint32, 0, 64)
-	scores := make([]float64, 0, 64)
-	losses := make([]float64, 0, 64)
+	lists := make([]uint32, 0, spillCandidateCount)
+	scores := make([]float64, 0, spillCandidateCount)
+	losses := make([]float64, 0, spillCandidateCount)
 	for _, candidate := range candidates {
 		score := float64(candidate.getCentroidScore()) / capUnit
 		lists = append(lists, candidate.getList())

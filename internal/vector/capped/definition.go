@@ -35,10 +35,12 @@ type Space struct {
 // getWidth returns the length of a vector after padding.
 func (s Space) getWidth() int { return kernel.Stride(s.Dimension) }
 
-// definitionHeader begins an encoded definition. The codes of the centroids and of the groups follow it.
+// definitionHeader begins an encoded definition. The codes of the centroids, the groups and the directions follow it.
 type definitionHeader struct {
 	FormatVersion, Dimension uint32
 	ListCount, GroupCount    uint32
+	// DirectionCount is a multiple of 64. If it is 0, an entry has a sign for every element.
+	DirectionCount uint32
 	// ReferenceNorm is the norm of a row of weight 1. It is 0 for the cosine, where every row has that weight.
 	ReferenceNorm float64
 	// SkipsVectors makes the int8 estimate the score, so that a search reads no float32 vector.
@@ -48,12 +50,12 @@ type definitionHeader struct {
 // definition is everything that a rank score depends on besides the query and the row.
 type definition struct {
 	definitionHeader
-	centroids, groups codeMatrix
+	centroids, groups, directions codeMatrix
 }
 
 func (d *definition) encode() ([]byte, error) {
 	encoded, err := binary.Append(nil, binary.LittleEndian, d.definitionHeader)
-	return slices.Concat(encoded, d.centroids.getBytes(), d.groups.getBytes()), err
+	return slices.Concat(encoded, d.centroids.getBytes(), d.groups.getBytes(), d.directions.getBytes()), err
 }
 
 // decodeDefinition returns a definition whose matrices alias encoded.
@@ -76,13 +78,15 @@ func decodeDefinition(space Space, encoded []byte) (definition, error) {
 	}
 	width := space.getWidth()
 	codes := unsafe.Slice((*int8)(unsafe.Pointer(&encoded[0])), len(encoded))[headerBytes:]
-	hasCodes := d.ListCount > 0 && d.GroupCount > 0 && len(codes) == (int(d.ListCount)+int(d.GroupCount))*width
-	if !hasCodes || slices.Contains(codes, math.MinInt8) {
-		return d, fmt.Errorf("%w: %d bytes are not the codes of %d lists and %d groups",
-			ErrInvalidDefinition, len(codes), d.ListCount, d.GroupCount)
+	hasValidCounts := d.ListCount > 0 && d.GroupCount > 0 && d.DirectionCount%64 == 0 && int(d.DirectionCount) < width
+	expectedBytes := (int(d.ListCount) + int(d.GroupCount) + int(d.DirectionCount)) * width
+	if !hasValidCounts || len(codes) != expectedBytes || slices.Contains(codes, math.MinInt8) {
+		return d, fmt.Errorf("%w: %d bytes are not the codes of %d lists, %d groups and %d directions",
+			ErrInvalidDefinition, len(codes), d.ListCount, d.GroupCount, d.DirectionCount)
 	}
 	d.centroids = codeMatrix{width, codes[:int(d.ListCount)*width]}
-	d.groups = codeMatrix{width, codes[int(d.ListCount)*width:]}
+	d.groups = codeMatrix{width, codes[len(d.centroids.codes):][:int(d.GroupCount)*width]}
+	d.directions = codeMatrix{width, codes[len(d.centroids.codes)+len(d.groups.codes):]}
 	return d, nil
 }
 

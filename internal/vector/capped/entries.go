@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
@@ -43,41 +44,37 @@ type entry struct {
 	signs                      []byte
 }
 
-// encode sets e to the part of row that is orthogonal to centroid. weight is the length of the row.
-func (e *entry) encode(row []int8, weight float32, centroid []int8) {
-	const fractionUnit = 1 << 12
-	centroid = centroid[:len(row)]
-	var dot, rowSquares, centroidSquares int32
-	for i, code := range row {
-		dot += int32(code) * int32(centroid[i])
-		rowSquares += int32(code) * int32(code)
-		centroidSquares += int32(centroid[i]) * int32(centroid[i])
-	}
-	projection := int64(dot) * fractionUnit / int64(max(centroidSquares, 1))
-	// The residual is fractionUnit*row - projection*centroid. These are its dot products with its signs.
-	var rowSum, centroidSum int64
+// encode sets e to the part of a row that is orthogonal to a centroid. row and centroid are the coordinates of their
+// directions, cosine is between those, and weight is the length of the row.
+func (e *entry) encode(row, centroid []int16, cosine, weight float32) {
+	const cosineUnit = 1 << 14
+	scaledCosine := roundProduct(cosine, cosineUnit)
+	// These are the dot products of the signs with the residual and with the centroid.
+	var residualSum, centroidSum int64
 	e.signs = resizeSlice(e.signs, len(row)/8)
 	for position := range e.signs {
 		var negatives uint8
-		centroidCodes := (*[8]int8)(centroid[8*position:])
-		for i, code := range (*[8]int8)(row[8*position:]) {
-			sign := (int64(code)*fractionUnit - projection*int64(centroidCodes[i])) >> 63
+		centroidValues := (*[8]int16)(centroid[8*position:])
+		for i, value := range (*[8]int16)(row[8*position:]) {
+			residual := int64(value)*cosineUnit - int64(scaledCosine)*int64(centroidValues[i])
+			sign := residual >> 63
 			negatives = bits.RotateLeft8(negatives|uint8(sign)&1, -1)
-			rowSum += int64(code) ^ sign - sign
-			centroidSum += int64(centroidCodes[i]) ^ sign - sign
+			residualSum += residual ^ sign - sign
+			centroidSum += int64(centroidValues[i]) ^ sign - sign
 		}
 		e.signs[position] = ^negatives
 	}
-	magnitudes := fractionUnit*rowSum - projection*centroidSum
-	squares := fractionUnit*fractionUnit*int64(rowSquares) - 2*fractionUnit*projection*int64(dot) +
-		projection*projection*int64(centroidSquares)
-	rowScale := float64(min(weight, maxEntryWeight)/computeLength(rowSquares)) / fractionUnit
-	centroidLength := float64(computeLength(centroidSquares))
-	signWeight := float64(squares) / float64(max(magnitudes, 1)) * rowScale
-	// The second term removes what the query's component along the centroid adds to its dot product with the signs.
-	centroidWeight := float64(float64(projection)*rowScale*centroidLength) - signWeight*float64(centroidSum)/centroidLength
-	e.signWeight = saturateInt16(signWeight * (capUnit << 15) / computeSumUnit(len(row)))
-	e.centroidWeight = saturateInt16(centroidWeight * (2 * capUnit))
+	// The weights make the estimate exact for the row itself, and for the centroid.
+	signWeight := 0.0
+	if residualSum > 0 {
+		residualSquares := max(1-float64(cosine)*float64(cosine), 0)
+		signWeight = residualSquares * (cosineUnit * coordinateUnit) / float64(residualSum)
+	}
+	length := float64(min(weight, maxEntryWeight))
+	signUnit := (capUnit << 15) / computeSumUnit(len(row))
+	e.signWeight = saturateInt16(length * signWeight * signUnit)
+	signShare := float64(e.signWeight) * float64(centroidSum) / (signUnit * coordinateUnit)
+	e.centroidWeight = saturateInt16((float64(length*float64(cosine)) - signShare) * (2 * capUnit))
 }
 
 func (e *entry) store(block *kernel.EntryBlock, slot int, row uint32) {
@@ -111,17 +108,18 @@ type scanner struct {
 	marginUnit float64
 
 	// The remaining fields are scratch memory.
+	tasks     []kernel.ScanTask
 	codes     []int16
 	survivors []kernel.Survivor
 }
 
-// setQuery takes a unit vector.
-func (s *scanner) setQuery(unit []float32) {
-	width := len(unit)
-	gain := float32(tableGain * math.Sqrt(float64(width)))
+// setQuery takes the coordinates of a direction.
+func (s *scanner) setQuery(coordinates []int16) {
+	width := len(coordinates)
+	gain := float32(tableGain * math.Sqrt(float64(width)) / coordinateUnit)
 	s.codes = resizeSlice(s.codes, width)
-	for i, value := range unit {
-		s.codes[i] = int16(min(max(roundProduct(value, gain), -kernel.MaxTableCode), kernel.MaxTableCode))
+	for i, value := range coordinates {
+		s.codes[i] = int16(min(max(roundProduct(float32(value), gain), -kernel.MaxTableCode), kernel.MaxTableCode))
 	}
 	s.tables = resizeSlice(s.tables, 4*width)
 	s.sumGain = computeSumGain(width)
@@ -161,14 +159,21 @@ func (s *scanner) selectSlots(slots []uint32, caps []int16, lowest, highest int1
 	return slots
 }
 
-// computeEntryCap returns the cap that a scan of task gives to e. block is scratch memory.
-func (s *scanner) computeEntryCap(e *entry, task kernel.ScanTask, block *kernel.EntryBlock) int16 {
-	e.store(block, 0, 0)
-	task.Block = block
-	task.SlotCount = 1
-	var caps [kernel.BlockRows]int16
-	s.kernels.ScanEntries(append(make([]kernel.ScanTask, 0, 8), task), s.tables, int16(s.sumGain), caps[:])
-	return caps[0]
+// findEntryCap returns the cap that a scan with task gives to the entry of row in a list of table, which has one.
+// It also returns the number of blocks of that list.
+func (s *scanner) findEntryCap(table *listTable, list, row uint32, task kernel.ScanTask) (int16, int) {
+	s.tasks = table.appendTasks(s.tasks[:0], list, task)
+	for _, member := range s.tasks {
+		arena.PrefetchValue(&member.Block.Rows)
+	}
+	for index, member := range s.tasks {
+		if slot := slices.Index(member.Block.Rows[:member.SlotCount], row); slot >= 0 {
+			var caps [kernel.BlockRows]int16
+			s.kernels.ScanEntries(s.tasks[index:index+1], s.tables, int16(s.sumGain), caps[:])
+			return caps[slot], len(s.tasks)
+		}
+	}
+	panic("capped: a list lacks the entry of its row")
 }
 
 func getSlotRow(tasks []kernel.ScanTask, slot uint32) uint32 {

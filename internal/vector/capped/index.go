@@ -9,11 +9,10 @@ import (
 	"sync/atomic"
 
 	"github.com/bilmora/genpin/internal/offheap"
-	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
-// removalBatchLists is the number of lists that RemoveRows copies before it reuses their old blocks.
-const removalBatchLists = 256
+// rewriteBatchLists is the number of lists that Compact copies before it lets other goroutines run.
+const rewriteBatchLists = 16
 
 // ErrClosed reports a read after Index.StopReads.
 var ErrClosed = errors.New("capped: index is closed")
@@ -59,7 +58,7 @@ func NewIndex(ctx context.Context, space Space, encoded []byte) (*Index, error) 
 		directory: d,
 		codes:     offheap.NewTable[int8](space.getWidth(), chunkBytes),
 		states:    offheap.NewTable[rowState](1, chunkBytes),
-		lists:     newListTable(d.centroids.countRows(), space.getWidth(), chunkBytes),
+		lists:     newListTable(d.centroids.countRows(), d.getSignWidth(), chunkBytes),
 		readers:   new(sync.WaitGroup),
 	}
 	x.searchers.New = func() any { return newSearcher(x) }
@@ -93,7 +92,7 @@ func (x *Index) waitForReaders() {
 type EncodedRow struct {
 	codes   []int8
 	state   rowState
-	entries [maxCopyCount]entry
+	entries [rowCopyCount]entry
 }
 
 // EncodeRow sets encoded from a finite vector of the index's dimension. It does most of the work of an insert, and
@@ -114,8 +113,9 @@ func (x *Index) EncodeRow(vector []float32, encoded *EncodedRow) error {
 	s.begin(spillCandidateCount)
 	lists := assignLists(&s.probe, d.centroids, s.lists[:min(spillCandidateCount, len(s.lists))], rowCopyCount)
 	encoded.state = rowState{lists: lists, weight: weight, isPresent: true}
-	for i, list := range lists.getLists() {
-		encoded.entries[i].encode(encoded.codes, weight, d.centroids.getRow(list))
+	s.probe.setCodes(encoded.codes)
+	for i, cosine := range s.probe.scoreRows(d.centroids, encoded.state.lists.getLists()) {
+		encoded.entries[i].encode(s.coordinates, d.getCoordinates(lists[i]), cosine, weight)
 	}
 	return nil
 }
@@ -124,7 +124,7 @@ func (x *Index) EncodeRow(vector []float32, encoded *EncodedRow) error {
 func (x *Index) AddRow(row uint32, encoded *EncodedRow) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	err := errors.Join(x.codes.Grow(int(row)+1), x.states.Grow(int(row)+1), x.lists.reserveBlocks(maxCopyCount))
+	err := errors.Join(x.codes.Grow(int(row)+1), x.states.Grow(int(row)+1), x.lists.reserveBlocks(rowCopyCount))
 	if err != nil {
 		return err
 	}
@@ -146,50 +146,39 @@ func (x *Index) HasRow(row uint32) bool {
 	return int(row) < x.states.CountRows() && x.getState(row).isPresent
 }
 
-// RemoveRows removes those of rows that are present, and returns once no search can read them. Their numbers may then
-// be used again, unless there is an error. It must not run beside itself or StopReads.
-func (x *Index) RemoveRows(rows []uint32) error {
+// Compact removes those of rows that are present, and returns once no search can read them. Their numbers may then be
+// used again, unless there is an error. It also makes the blocks of each list adjacent, which lets the hardware
+// prefetch them. It copies every entry, and must not run beside itself or StopReads.
+func (x *Index) Compact(ctx context.Context, rows []uint32) error {
+	rows = slices.DeleteFunc(slices.Clone(rows), func(row uint32) bool { return !x.HasRow(row) })
 	isRemoved := make([]uint64, x.states.CountRows()/64+1)
-	isAffected := make([]bool, len(x.lists.heads))
 	for _, row := range rows {
-		if !x.HasRow(row) {
-			continue
-		}
 		isRemoved[row/64] |= 1 << (row % 64)
-		for _, list := range x.getState(row).lists.getLists() {
-			isAffected[list] = true
-		}
 	}
 	isKept := func(row uint32) bool { return int(row/64) >= len(isRemoved) || isRemoved[row/64]>>(row%64)&1 == 0 }
-	affected := slices.DeleteFunc(listIndexes(len(isAffected)), func(list uint32) bool { return !isAffected[list] })
-	for batch := range slices.Chunk(affected, removalBatchLists) {
-		if err := x.removeEntries(batch, isKept); err != nil {
+	x.mutex.Lock()
+	x.lists.beginRewrite()
+	x.mutex.Unlock()
+	for list := range uint32(len(x.lists.heads)) {
+		x.mutex.Lock()
+		err := x.lists.rewriteList(list, isKept)
+		x.mutex.Unlock()
+		if err == nil && list%rewriteBatchLists == 0 {
+			err = yieldProcessor(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
+	x.waitForReaders()
+	x.lists.releaseOldBlocks()
 	for _, row := range rows {
-		if !isKept(row) {
-			x.mutex.Lock()
-			x.getState(row).isPresent = false
-			x.mutex.Unlock()
-			x.rowCount.Add(-1)
-		}
-	}
-	return nil
-}
-
-func (x *Index) removeEntries(lists []uint32, isKept func(row uint32) bool) (err error) {
-	var retired []*kernel.EntryBlock
-	for i := 0; i < len(lists) && err == nil; i++ {
 		x.mutex.Lock()
-		err = x.lists.removeEntries(lists[i], isKept, &retired)
+		x.getState(row).isPresent = false
 		x.mutex.Unlock()
 	}
-	x.waitForReaders()
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.lists.freeBlocks = append(x.lists.freeBlocks, retired...)
-	return err
+	x.rowCount.Add(-int64(len(rows)))
+	return nil
 }
 
 // CountBytes returns the memory of the index.
@@ -212,5 +201,5 @@ func (x *Index) Release() {
 	x.directory.release()
 	x.codes.Release()
 	x.states.Release()
-	x.lists.blocks.Release()
+	x.lists.release()
 }

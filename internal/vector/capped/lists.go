@@ -28,34 +28,52 @@ type listTable struct {
 	heads []atomic.Pointer[blockReference]
 
 	// The remaining fields belong to the writer.
-	lists          []entryList
+	lists []entryList
+	// New blocks are taken from blocks in order. Lists that have not been rewritten yet still use oldBlocks.
 	blocks         *offheap.Table[byte]
 	usedBlockCount uint32
-	freeBlocks     []*kernel.EntryBlock
+	oldBlocks      []*offheap.Table[byte]
+	chunkBytes     int
 }
 
 func newListTable(listCount, width, chunkBytes int) *listTable {
 	return &listTable{
-		width:  width,
-		heads:  make([]atomic.Pointer[blockReference], listCount),
-		lists:  make([]entryList, listCount),
-		blocks: offheap.NewTable[byte](kernel.CountEntryBlockBytes(width), chunkBytes),
+		width:      width,
+		heads:      make([]atomic.Pointer[blockReference], listCount),
+		lists:      make([]entryList, listCount),
+		blocks:     offheap.NewTable[byte](kernel.CountEntryBlockBytes(width), chunkBytes),
+		chunkBytes: chunkBytes,
 	}
 }
 
 // reserveBlocks lets the writer use count further blocks.
 func (t *listTable) reserveBlocks(count int) error {
-	return t.blocks.Grow(int(t.usedBlockCount) + count - len(t.freeBlocks))
+	return t.blocks.Grow(int(t.usedBlockCount) + count)
 }
 
 func (t *listTable) takeBlock() *kernel.EntryBlock {
-	if last := len(t.freeBlocks) - 1; last >= 0 {
-		block := t.freeBlocks[last]
-		t.freeBlocks = t.freeBlocks[:last]
-		return block
-	}
 	t.usedBlockCount++
 	return (*kernel.EntryBlock)(unsafe.Pointer(&t.blocks.GetRow(t.usedBlockCount - 1)[0]))
+}
+
+// beginRewrite precedes a call of rewriteList for every list.
+func (t *listTable) beginRewrite() {
+	t.oldBlocks = append(t.oldBlocks, t.blocks)
+	t.blocks = offheap.NewTable[byte](kernel.CountEntryBlockBytes(t.width), t.chunkBytes)
+	t.usedBlockCount = 0
+}
+
+// releaseOldBlocks may be called once every list is rewritten, and the readers that began before have ended.
+func (t *listTable) releaseOldBlocks() {
+	for _, blocks := range t.oldBlocks {
+		blocks.Release()
+	}
+	t.oldBlocks = nil
+}
+
+func (t *listTable) release() {
+	t.releaseOldBlocks()
+	t.blocks.Release()
 }
 
 // extendList may use one reserved block.
@@ -89,21 +107,17 @@ func (t *listTable) addEntry(list uint32, added *entry, row uint32) {
 	t.publishList(list)
 }
 
-// removeEntries replaces a list by a copy with the rows that isKept accepts. It appends the old blocks to retired.
-// They may be added to freeBlocks once the readers that began before have ended.
-func (t *listTable) removeEntries(list uint32, isKept func(row uint32) bool, retired *[]*kernel.EntryBlock) error {
+// rewriteList replaces a list by a copy, in adjacent blocks, of the entries whose rows isKept accepts.
+func (t *listTable) rewriteList(list uint32, isKept func(row uint32) bool) error {
 	old := t.lists[list]
-	if err := t.reserveBlocks(len(old.references)); err != nil {
+	if err := t.reserveBlocks(old.entryCount/kernel.BlockRows + 1); err != nil {
 		return err
 	}
-	var copied entryList
+	copied := entryList{references: make([]blockReference, old.entryCount/kernel.BlockRows+2)}
 	var moved entry
 	for index := range old.entryCount {
 		block := old.references[index/kernel.BlockRows].block
 		slot := index % kernel.BlockRows
-		if slot == 0 {
-			*retired = append(*retired, block)
-		}
 		if isKept(block.Rows[slot]) {
 			moved.load(block, slot, t.width)
 			t.extendList(&copied, &moved, block.Rows[slot])

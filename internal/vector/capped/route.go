@@ -4,23 +4,23 @@ import (
 	"context"
 	"math"
 	"slices"
-	"unsafe"
 
 	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
-var (
-	// The uncappedGroupCount nearest groups have no cap. The cap of any other is its score plus groupMargin times the
-	// distance from the mean score of the groups to 1.
-	uncappedGroupCount = 4
+const (
+	// The uncappedGroupCount nearest groups have no cap. Relative to the mean score of the groups, the cap of any other is
+	// groupSlope times its score, plus groupMargin times the distance to 1.
+	uncappedGroupCount = 6
 	groupMargin        = 0.16
 	groupSlope         = 1.25
 	// centroidMargin is added to the estimate of a centroid, in standard deviations of its error.
 	centroidMargin = 1.0
 	// There are levelCount levels from the highest cap of a centroid to the mean score of the groups.
-	levelCount   int32 = 24
-	minLevelStep int32 = 16
+	levelCount     = 24
+	minLevelStep   = 16
+	openLevelCount = 4
 )
 
 // directory is the immutable part of an index: a definition, and the entries of its centroids in its groups.
@@ -30,23 +30,29 @@ type directory struct {
 	mixer kernel.Mixer
 	arena offheap.Arena
 	// groupLists has a list for each group. memberships is indexed by the centroid.
-	groupLists  *listTable
-	memberships []listSet
-	allGroups   []uint32
+	groupLists               *listTable
+	memberships              []listSet
+	allGroups, allDirections []uint32
+	// coordinates has those of each centroid.
+	coordinates []int16
 }
 
 // newDirectory retains no memory of source. The caller must release the result.
 func newDirectory(ctx context.Context, space Space, source definition) (*directory, error) {
 	d := &directory{definition: source, space: space, mixer: kernel.NewMixer(space.getWidth())}
 	d.allGroups = listIndexes(d.groups.countRows())
+	d.allDirections = listIndexes(int(d.DirectionCount))
 	d.memberships = make([]listSet, d.centroids.countRows())
-	d.groupLists = newListTable(len(d.allGroups), space.getWidth(), d.chooseChunkBytes())
+	d.groupLists = newListTable(len(d.allGroups), d.getSignWidth(), d.chooseChunkBytes())
 	offheap.Plan(&d.arena, &d.centroids.codes, len(source.centroids.codes))
 	offheap.Plan(&d.arena, &d.groups.codes, len(source.groups.codes))
+	offheap.Plan(&d.arena, &d.directions.codes, len(source.directions.codes))
+	offheap.Plan(&d.arena, &d.coordinates, len(d.memberships)*d.getSignWidth())
 	err := d.arena.Commit()
 	if err == nil {
 		copy(d.centroids.codes, source.centroids.codes)
 		copy(d.groups.codes, source.groups.codes)
+		copy(d.directions.codes, source.directions.codes)
 		err = d.fillGroups(ctx)
 	}
 	if err != nil {
@@ -70,6 +76,7 @@ func (d *directory) fillGroups(ctx context.Context) error {
 		groups := make([]rankedList, len(d.allGroups))
 		for list := first; list < end; list++ {
 			p.setCodes(d.centroids.getRow(uint32(list)))
+			d.projectProbe(&p, d.getCoordinates(uint32(list)))
 			for group, cosine := range p.scoreRows(d.groups, d.allGroups) {
 				groups[group] = newRankedList(uint32(group), convertCosine(cosine), convertCosine(cosine))
 			}
@@ -87,23 +94,31 @@ func (d *directory) fillGroups(ctx context.Context) error {
 		}
 	}
 	var encoded entry
+	p := newProbe(d.space, &d.mixer)
+	groupCoordinates := make([]int16, d.getSignWidth())
 	for group, lists := range members {
 		if err := d.groupLists.reserveBlocks(len(lists)/kernel.BlockRows + 1); err != nil {
 			return err
 		}
-		for _, list := range lists {
-			encoded.encode(d.centroids.getRow(list), 1, d.groups.getRow(uint32(group)))
-			d.groupLists.addEntry(uint32(group), &encoded, list)
+		p.setCodes(d.groups.getRow(uint32(group)))
+		d.projectProbe(&p, groupCoordinates)
+		for i, cosine := range p.scoreRows(d.centroids, lists) {
+			encoded.encode(d.getCoordinates(lists[i]), groupCoordinates, cosine, 1)
+			d.groupLists.addEntry(uint32(group), &encoded, lists[i])
 		}
 	}
 	return nil
+}
+
+func (d *directory) getCoordinates(list uint32) []int16 {
+	return d.coordinates[int(list)*d.getSignWidth():][:d.getSignWidth()]
 }
 
 func (d *directory) countBytes() int { return d.arena.Size() + d.groupLists.blocks.CountBytes() }
 
 func (d *directory) release() {
 	d.arena.Release()
-	d.groupLists.blocks.Release()
+	d.groupLists.release()
 }
 
 // route yields the lists of a directory by descending score, for one query at a time.
@@ -116,11 +131,13 @@ type route struct {
 	probe     probe
 	scanner   scanner
 
+	// coordinates are those of probe.
+	coordinates []int16
 	// groupScores and groupCaps are indexed by the group. groupCaps is padded.
 	groupScores, groupCaps []int16
 	// meanScore is the mean of groupScores.
 	meanScore int32
-	// The highest level begins at firstFloor.
+	// The highest level begins at firstFloor, openLevelCount steps below the highest cap in the nearest groups.
 	firstFloor, levelStep int32
 
 	// tasks and caps cover the groups whose cap is at least floor.
@@ -134,13 +151,9 @@ type route struct {
 
 	// The remaining fields are scratch memory.
 	slots, indexes []uint32
-	keys           []rankedList
-	entry          entry
-	block          *kernel.EntryBlock
 }
 
 func newRoute(d *directory) route {
-	blockWords := make([]uint64, kernel.CountEntryBlockBytes(d.space.getWidth())/8)
 	return route{
 		directory:   d,
 		probe:       newProbe(d.space, &d.mixer),
@@ -148,14 +161,14 @@ func newRoute(d *directory) route {
 		groupScores: make([]int16, len(d.allGroups)),
 		groupCaps:   slices.Repeat([]int16{math.MinInt16}, kernel.RoundUp(len(d.allGroups), kernel.TileRows)),
 		isScored:    make([]uint64, (len(d.memberships)+63)/64),
-		keys:        make([]rankedList, len(d.allGroups)),
-		block:       (*kernel.EntryBlock)(unsafe.Pointer(&blockWords[0])),
+		coordinates: make([]int16, d.getSignWidth()),
 	}
 }
 
 // begin routes the direction of r.probe until r.lists has at least minCount lists, or all.
 func (r *route) begin(minCount int) {
-	r.scanner.setQuery(r.probe.unit)
+	r.directory.projectProbe(&r.probe, r.coordinates)
+	r.scanner.setQuery(r.coordinates)
 	r.rankGroups()
 	r.tasks = r.tasks[:0]
 	r.scanGroups(noCap, noCap)
@@ -163,7 +176,7 @@ func (r *route) begin(minCount int) {
 	r.scanner.kernels.FoldMaxima(maxima[:], r.caps)
 	highestCap := max(int32(slices.Max(maxima[:])), r.meanScore)
 	r.levelStep = max((highestCap-r.meanScore)/levelCount, minLevelStep)
-	r.firstFloor = min(highestCap, noCap) - 4*r.levelStep
+	r.firstFloor = min(highestCap, noCap) - openLevelCount*r.levelStep
 
 	r.lists = r.lists[:0]
 	r.pendingLists = r.pendingLists[:0]
@@ -178,20 +191,26 @@ func (r *route) begin(minCount int) {
 // rankGroups sets groupScores, meanScore and groupCaps.
 func (r *route) rankGroups() {
 	var sum int32
+	var nearest [uncappedGroupCount]rankedList
 	for group, cosine := range r.probe.scoreRows(r.directory.groups, r.directory.allGroups) {
 		score := convertCosine(cosine)
 		r.groupScores[group] = score
-		r.keys[group] = newRankedList(uint32(group), score, score)
+		// nearest has the highest keys so far, in descending order.
+		if key := newRankedList(uint32(group), score, score); key > nearest[len(nearest)-1] {
+			for i, other := range nearest {
+				nearest[i] = max(key, other)
+				key = min(key, other)
+			}
+		}
 		sum += int32(score)
 	}
 	r.meanScore = sum / int32(len(r.groupScores))
 	offset := r.meanScore + int32(groupMargin*float64(capUnit-r.meanScore))
-	slope := int32(256 * groupSlope)
 	for group, score := range r.groupScores {
-		r.groupCaps[group] = int16(offset + slope*(int32(score)-r.meanScore)>>8)
+		r.groupCaps[group] = int16(offset + 256*groupSlope*(int32(score)-r.meanScore)>>8)
 	}
-	for _, nearest := range selectNearest(r.keys, uncappedGroupCount) {
-		r.groupCaps[nearest.getList()] = noCap
+	for _, group := range nearest[:min(len(nearest), len(r.groupScores))] {
+		r.groupCaps[group.getList()] = noCap
 	}
 }
 
@@ -248,8 +267,8 @@ func (r *route) rankList(list uint32) rankedList {
 	highestCap := int32(lowestCap)
 	for _, group := range d.memberships[list].getLists() {
 		if int32(r.groupCaps[group]) > highestCap {
-			r.entry.encode(d.centroids.getRow(list), 1, d.groups.getRow(group))
-			highestCap = max(highestCap, int32(r.scanner.computeEntryCap(&r.entry, r.newGroupTask(group), r.block)))
+			entryCap, _ := r.scanner.findEntryCap(d.groupLists, group, list, r.newGroupTask(group))
+			highestCap = max(highestCap, int32(entryCap))
 		}
 	}
 	ceiling := int32(noCap)

@@ -13,27 +13,27 @@ import (
 const EffortCount = 64
 
 // These constants are part of the ranking.
-var (
+const (
 	// The uncappedListCount nearest lists have no cap.
 	uncappedListCount = 4
 	// Relative to the mean score of the groups, the cap of any other list is listSlope times its score, minus bestSlope
-	// times the highest score of a list, plus a share of the distance to 1. That is minListMargin plus listMarginStep for
-	// each step of effort.
+	// times the highest score of a list, plus a share of the distance to 1. That is listMarginStep for each step
+	// of effort.
 	listSlope      = 1.25
 	bestSlope      = 0.5
-	minListMargin  = 0.0
 	listMarginStep = 0.01
-	// The margin of an entry, in standard deviations of its error, rises with the effort in the same way.
-	minCodeMargin  = 1.0
+	// The margin of an entry, in standard deviations of its error, rises with the effort too. A low one loses rows
+	// near the threshold from every query, whereas a low list margin loses the best rows of a few.
+	minCodeMargin  = 0.5
 	codeMarginStep = 0.025
 	// The error of an int8 estimate is below estimateMargin over the square root of the width, at 4 standard deviations.
 	estimateMargin = 0.03
 	// tieBreakGain is the weight of its estimate in the cap of a row, which orders the rows that share a listCap.
-	tieBreakGain float32 = 1.0 / 4096
+	tieBreakGain = 1.0 / 4096
 )
 
 // These constants affect only the time of a search.
-var (
+const (
 	// The first round of a search scans minRoundBlocks blocks, and each further one twice as many, up to maxRoundBlocks.
 	minRoundBlocks = 16
 	maxRoundBlocks = 256
@@ -81,9 +81,6 @@ type Finalist struct {
 	Estimate float32
 }
 
-// Counters is the work of searches.
-type Counters struct{ GroupBlockCount, CentroidCount, ListCount, BlockCount, CandidateCount, ScoredRowCount int }
-
 // candidate holds a row that has not been scored, and an upper bound of its rank score in capUnit.
 // Integer order is the order of the bounds.
 type candidate uint64
@@ -99,9 +96,8 @@ func (c candidate) getRow() uint32  { return uint32(c) }
 type searcher struct {
 	route
 	finalistSet
-	index    *Index
-	query    Query
-	counters Counters
+	index *Index
+	query Query
 
 	// A list has no cap from uncappedScore on. capOffset is the part of any other cap that is the same for all lists.
 	uncappedScore int16
@@ -146,19 +142,26 @@ func (s *searcher) search(query Query, finalists []Finalist) ([]Finalist, error)
 		return finalists, ErrUnscalable
 	}
 	s.beginSearch(query)
-	switch {
-	case !query.IsFiltered:
+	if query.IsFiltered {
+		s.scanFiltered()
+	} else {
 		s.scanLists(math.MaxInt)
-	case float64(query.MatchCount) <= directMatchFactor*math.Sqrt(float64(s.index.rowCount.Load())):
-		s.scanMatches()
-	// The matches may all be far from the query. The lists get as much time as the other plan needs.
-	case !s.scanLists(query.MatchCount * entriesPerMatch / kernel.BlockRows):
-		s.scanMatches()
 	}
-	s.counters.GroupBlockCount += len(s.tasks)
-	s.counters.CentroidCount += len(s.lists) + len(s.pendingLists)
 	s.query = Query{}
 	return s.appendFinalists(finalists, scoreScale), nil
+}
+
+// scanFiltered has two plans, which add the same finalists. The lists are slow if the matches are few or far from the
+// query, and the matches if they are many or in very long lists. So each plan gives up when the other would have ended.
+func (s *searcher) scanFiltered() {
+	rowCount := int(s.index.rowCount.Load())
+	hasManyMatches := float64(s.query.MatchCount) > directMatchFactor*math.Sqrt(float64(rowCount))
+	if hasManyMatches && s.scanLists(s.query.MatchCount*entriesPerMatch/kernel.BlockRows) {
+		return
+	}
+	if !s.scanMatches(rowCount) {
+		s.scanLists(math.MaxInt)
+	}
 }
 
 // beginSearch follows s.probe.setVector.
@@ -166,11 +169,10 @@ func (s *searcher) beginSearch(query Query) {
 	s.query = query
 	s.begin(uncappedListCount)
 	s.uncappedScore = s.lists[min(uncappedListCount, len(s.lists))-1].getScore()
-	listMargin := minListMargin + float64(listMarginStep*float64(query.Effort))
+	listMargin := listMarginStep * float64(query.Effort)
 	bestExcess := float64(int32(s.lists[0].getScore()) - s.meanScore)
 	s.capOffset = s.meanScore + int32(listMargin*float64(capUnit-s.meanScore)) - int32(bestSlope*bestExcess)
 	s.codeMargin = minCodeMargin + float64(codeMarginStep*float64(query.Effort))
-	s.candidates = s.candidates[:0]
 	s.reset(query.K)
 }
 
@@ -179,7 +181,7 @@ func (s *searcher) computeListCap(score int16) int16 {
 	if score >= s.uncappedScore {
 		return noCap
 	}
-	return saturateInt16(s.capOffset + int32(256*listSlope)*(int32(score)-s.meanScore)>>8)
+	return saturateInt16(s.capOffset + 256*listSlope*(int32(score)-s.meanScore)>>8)
 }
 
 func (s *searcher) newListTask(list rankedList) kernel.ScanTask {
@@ -207,7 +209,8 @@ func (s *searcher) scanLists(maxBlockCount int) bool {
 		s.index.lists.prefetchList(list.getList())
 	}
 	// Between rounds, only the candidates whose estimate without its margin reaches the threshold are scored.
-	typicalMargin := s.codeMargin * codeErrorRatio * float64(capUnit-s.meanScore) / math.Sqrt(float64(len(s.probe.unit)))
+	typicalMargin := s.codeMargin * codeErrorRatio * float64(capUnit-s.meanScore) / math.Sqrt(float64(len(s.coordinates)))
+	s.candidates = s.candidates[:0]
 	position := 0
 	for roundBlocks := minRoundBlocks; maxBlockCount > 0; roundBlocks = min(2*roundBlocks, maxRoundBlocks) {
 		s.roundTasks = s.roundTasks[:0]
@@ -217,7 +220,6 @@ func (s *searcher) scanLists(maxBlockCount int) bool {
 		}
 		if len(s.roundTasks) == 0 {
 			s.refineCandidates(0)
-			s.counters.ListCount += position
 			return true
 		}
 		s.scanRound()
@@ -231,8 +233,6 @@ func (s *searcher) scanLists(maxBlockCount int) bool {
 func (s *searcher) scanRound() {
 	s.roundCaps = s.scanner.scanTasks(s.roundTasks, 0, s.roundCaps)
 	s.slots = s.scanner.selectSlots(s.slots[:0], s.roundCaps, s.capThreshold, noCap)
-	s.counters.BlockCount += len(s.roundTasks)
-	s.counters.CandidateCount += len(s.slots)
 	s.rows = s.rows[:0]
 	for _, slot := range s.slots {
 		s.rows = append(s.rows, getSlotRow(s.roundTasks, slot))
@@ -297,7 +297,6 @@ func (s *searcher) refineCandidates(lead int32) {
 // estimateScores returns the int8 estimates of rows in s.estimates.
 func (s *searcher) estimateScores(rows []uint32) []float32 {
 	usesNorms := s.directory.space.UsesNorms
-	s.counters.ScoredRowCount += len(rows)
 	s.probe.rows = resizeSlice(s.probe.rows, len(rows))
 	for i, row := range rows {
 		s.probe.rows[i] = &s.index.codes.GetRow(row)[0]
@@ -321,8 +320,9 @@ func (s *searcher) computeEstimateError(row uint32) float32 {
 	return float32(s.estimateError * s.index.getState(row).weight)
 }
 
-// scanMatches estimates the score of every matching row, and computes the caps of the best.
-func (s *searcher) scanMatches() {
+// scanMatches estimates the score of every matching row, and looks up the caps of the best. It reports false if it gave
+// up after looking through about maxBlockCount blocks.
+func (s *searcher) scanMatches(maxBlockCount int) bool {
 	const chunkRows = 1024
 	s.candidates = s.candidates[:0]
 	s.rows = s.query.Rows.AppendMatches(s.rows[:0])
@@ -347,27 +347,30 @@ func (s *searcher) scanMatches() {
 		s.query.Rows.TestVisibility(s.rows, s.isAccepted)
 		for i, estimate := range s.estimateScores(s.rows) {
 			estimateError := s.computeEstimateError(s.rows[i])
-			if s.isAccepted[i] && estimate+estimateError >= s.threshold {
-				s.addFinalist(s.rows[i], estimate, estimateError, s.computeRowCap(s.rows[i], estimate, estimateError))
+			if s.isAccepted[i] && estimate+estimateError >= s.threshold && maxBlockCount >= 0 {
+				rowCap, blockCount := s.findRowCap(s.rows[i], estimate, estimateError)
+				s.addFinalist(s.rows[i], estimate, estimateError, rowCap)
+				maxBlockCount -= blockCount
 			}
 		}
 	})
+	return maxBlockCount >= 0
 }
 
-// computeRowCap encodes the entries of row again, and returns the highest of their caps, or one that limits nothing.
-func (s *searcher) computeRowCap(row uint32, estimate, estimateError float32) int16 {
-	state := s.index.getState(row)
-	rowCap := int16(lowestCap)
-	for _, list := range state.lists.getLists() {
+// findRowCap returns the highest cap of the entries of row, or one that limits nothing, and the blocks of their lists.
+func (s *searcher) findRowCap(row uint32, estimate, estimateError float32) (rowCap int16, blockCount int) {
+	rowCap = lowestCap
+	for _, list := range s.index.getState(row).lists.getLists() {
 		task := s.newListTask(s.rankList(list))
-		if task.Cap <= rowCap {
+		if task.Cap <= rowCap || task.Cap < s.capThreshold {
 			continue
 		}
-		s.entry.encode(s.index.codes.GetRow(row), state.weight, s.directory.centroids.getRow(list))
-		rowCap = max(rowCap, s.scanner.computeEntryCap(&s.entry, task, s.block))
+		entryCap, listBlockCount := s.scanner.findEntryCap(s.index.lists, list, row, task)
+		rowCap = max(rowCap, entryCap)
+		blockCount += listBlockCount
 		if convertCap(rowCap, estimate) >= estimate+estimateError {
 			break
 		}
 	}
-	return rowCap
+	return rowCap, blockCount
 }

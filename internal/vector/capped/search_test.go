@@ -111,8 +111,7 @@ func searchRows(t testing.TB, x *Index, query Query, vectors [][]float32) []rank
 	return rankFinalists(x.directory.space, query, vectors, finalists)
 }
 
-// rankEveryRow computes the formula of the package comment for each qualifying row by itself. It reads no list of rows
-// or of centroids, and has no threshold.
+// rankEveryRow computes the formula of the package comment for each qualifying row by itself. It skips nothing.
 func rankEveryRow(x *Index, query Query, vectors [][]float32) []rankedRow {
 	s := newSearcher(x)
 	scale := x.directory.computeScoreScale(s.probe.setVector(query.Vector))
@@ -130,8 +129,8 @@ func rankEveryRow(x *Index, query Query, vectors [][]float32) []rankedRow {
 		state := x.getState(row)
 		rowCap := int16(lowestCap)
 		for _, list := range state.lists.getLists() {
-			s.entry.encode(x.codes.GetRow(row), state.weight, x.directory.centroids.getRow(list))
-			rowCap = max(rowCap, s.scanner.computeEntryCap(&s.entry, tasks[list], s.block))
+			entryCap, _ := s.scanner.findEntryCap(x.lists, list, row, tasks[list])
+			rowCap = max(rowCap, entryCap)
 		}
 		s.reset(1)
 		s.addFinalist(row, s.estimateScores([]uint32{row})[0], s.computeEstimateError(row), rowCap)
@@ -157,6 +156,17 @@ func drawDegenerate(dimension int) vectortest.Distribution {
 	}
 }
 
+// drawLowRank returns vectors with little variance outside 20 dimensions.
+func drawLowRank(dimension int) vectortest.Distribution {
+	return func(random *rand.Rand) []float32 {
+		values := vectortest.NewUniform(dimension)(random)
+		for i := 20; i < dimension; i++ {
+			values[i] /= 32
+		}
+		return values
+	}
+}
+
 func TestSearchReturnsTheTopOfTheRankingWhateverTheLayout(t *testing.T) {
 	const rowCount = 1500
 	for name, test := range map[string]struct {
@@ -166,6 +176,7 @@ func TestSearchReturnsTheTopOfTheRankingWhateverTheLayout(t *testing.T) {
 		"one dimension":    {Space{Dimension: 1}, vectortest.NewUniform(1)},
 		"uniform":          {Space{Dimension: 5}, vectortest.NewUniform(5)},
 		"tight clusters":   {Space{Dimension: 64}, vectortest.NewClustered(64, 7, 0.98)},
+		"low rank":         {Space{Dimension: 200}, drawLowRank(200)},
 		"common component": {Space{Dimension: 100}, vectortest.NewEmbedding(100, 0.8)},
 		"degenerate":       {Space{Dimension: 9}, vectortest.Mix(drawDegenerate(9), vectortest.NewUniform(9))},
 		"inner product":    {Space{Dimension: 24, UsesNorms: true}, vectortest.NewUniform(24).ScaleRandomly(-2, 2)},
@@ -178,19 +189,24 @@ func TestSearchReturnsTheTopOfTheRankingWhateverTheLayout(t *testing.T) {
 			space := test.space
 			space.Kernels = kernel.Supported()[0]
 			// The large row count gives enough lists and groups for both levels to skip some.
-			encoded := trainDefinition(t, space, 100*rowCount, vectors)
+			sample := vectors
+			if name == "low rank" {
+				sample = drawVectors(random, test.draw, residualSampleCount)
+			}
+			encoded := trainDefinition(t, space, 100*rowCount, sample)
 			var indexes []*Index
 			for _, space.Kernels = range kernel.Supported() {
 				order := listIndexes(rowCount)
 				random.Shuffle(rowCount, func(i, j int) { order[i], order[j] = order[j], order[i] })
 				x := buildIndex(t, space, encoded, vectors, order)
-				require.NoError(t, x.RemoveRows(order[:rowCount/3]))
+				require.NoError(t, x.Compact(t.Context(), order[:rowCount/3]))
 				var row EncodedRow
 				for _, index := range order[:rowCount/3] {
 					require.False(t, x.HasRow(index))
 					require.NoError(t, x.EncodeRow(vectors[index], &row))
 					require.NoError(t, x.AddRow(index, &row))
 				}
+				require.Equal(t, name == "low rank", x.directory.DirectionCount > 0)
 				indexes = append(indexes, x)
 			}
 			for range 30 {
@@ -240,13 +256,17 @@ func TestRouteYieldsTheScoresOfRankList(t *testing.T) {
 }
 
 func TestRecallRisesWithEffortAndRowsFindThemselves(t *testing.T) {
-	const rowCount, queryCount, k = 8000, 40, 10
-	for _, space := range []Space{{Dimension: 96}, {Dimension: 96, UsesNorms: true}} {
+	const rowCount, queryCount, k = 9000, 40, 10
+	for space, draw := range map[Space]vectortest.Distribution{
+		{Dimension: 96}:                  vectortest.NewClustered(96, 300, 0.5),
+		{Dimension: 96, UsesNorms: true}: vectortest.NewClustered(96, 300, 0.5).ScaleRandomly(3, 3.5),
+		{Dimension: 128}:                 drawLowRank(128),
+	} {
 		space.Kernels = kernel.Supported()[0]
 		random := rand.New(rand.NewPCG(3, 3))
-		draw := vectortest.NewClustered(96, 300, 0.5).ScaleRandomly(3, 3.5)
 		vectors := drawVectors(random, draw, rowCount)
-		x := buildIndex(t, space, trainDefinition(t, space, rowCount, vectors[:rowCount/2]), vectors, listIndexes(rowCount))
+		encoded := trainDefinition(t, space, rowCount, vectors[:residualSampleCount])
+		x := buildIndex(t, space, encoded, vectors, listIndexes(rowCount))
 		rows := newFullRowSet(rowCount)
 		foundCounts := map[int]int{}
 		for range queryCount {
@@ -288,14 +308,13 @@ func TestRankingHasFixedBits(t *testing.T) {
 		checksum := crc32.NewIEEE()
 		for _, referenceNorm := range []float64{0, 150} {
 			space := Space{Dimension: dimension, UsesNorms: referenceNorm > 0, Kernels: kernels}
+			directionCount := uint32(referenceNorm) / 128 * 128
 			sampler := NewTrainer(space, 0)
-			for range listCount + groupCount {
+			for range listCount + groupCount + directionCount {
 				sampler.AddVector(drawVector(nil))
 			}
-			encoded, err := (&definition{
-				definitionHeader: definitionHeader{formatVersion, dimension, listCount, groupCount, referenceNorm, false},
-				centroids:        sampler.sample,
-			}).encode()
+			header := definitionHeader{formatVersion, dimension, listCount, groupCount, directionCount, referenceNorm, false}
+			encoded, err := (&definition{definitionHeader: header, centroids: sampler.sample}).encode()
 			require.NoError(t, err)
 			vectors := drawVectors(nil, drawVector, rowCount)
 			x := buildIndex(t, space, encoded, vectors, listIndexes(rowCount))
@@ -306,8 +325,19 @@ func TestRankingHasFixedBits(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, "0ad2b459", fmt.Sprintf("%08x", checksum.Sum32()), kernels.Name)
+		require.Equal(t, "64f016a3", fmt.Sprintf("%08x", checksum.Sum32()), kernels.Name)
 	}
+}
+
+// Each of the equal rows has to be looked up in one long list, so the plan of the matches gives up.
+func TestFilteredSearchAmongDuplicates(t *testing.T) {
+	const rowCount = 3000
+	space := Space{Dimension: 2, Kernels: kernel.Supported()[0]}
+	vectors := slices.Repeat([][]float32{{1, 2}}, rowCount)
+	x := buildIndex(t, space, trainDefinition(t, space, rowCount, vectors), vectors, listIndexes(rowCount))
+	rows := drawRowSet(rand.New(rand.NewPCG(5, 5)), rowCount, 0.1, 1)
+	query := Query{Vector: []float32{2, 1}, K: 5, Rows: rows, IsFiltered: true}
+	require.Equal(t, rankEveryRow(x, query, vectors), searchRows(t, x, query, vectors))
 }
 
 func TestMalformedDefinitionsAreRefused(t *testing.T) {

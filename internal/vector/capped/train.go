@@ -9,7 +9,7 @@ import (
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
-var (
+const (
 	// A definition has a list for every rowsPerList rows, and at most maxListFactor times the square root of the row count.
 	rowsPerList   = 60
 	maxListFactor = 20.0
@@ -88,6 +88,10 @@ func (t *Trainer) TrainDefinition(ctx context.Context) ([]byte, error) {
 			return nil, err
 		}
 		if iteration == refineIterationCount {
+			if trained.directions, err = t.trainDirections(ctx, trained.centroids, lists); err != nil {
+				return nil, err
+			}
+			trained.DirectionCount = uint32(trained.directions.countRows())
 			return trained.encode()
 		}
 		if lists, err = t.refineLists(ctx, trained, lists); err != nil {
@@ -135,9 +139,6 @@ func (t *Trainer) refineLists(ctx context.Context, trained definition, lists [][
 		r := newRoute(d)
 		for list := first; list < end; list++ {
 			r.probe.setCodes(d.centroids.getRow(uint32(list)))
-			for i, code := range r.probe.wide {
-				r.probe.unit[i] = float32(code) * r.probe.wideScale
-			}
 			r.begin(neighborCount)
 			for _, neighbor := range r.lists[:min(neighborCount, len(r.lists))] {
 				neighbors[list] = append(neighbors[list], neighbor.getList())
@@ -224,9 +225,9 @@ func (t *Trainer) splitMatrix(ctx context.Context, rows codeMatrix, clusterCount
 		children := make([][][]uint32, len(parents))
 		err := runItems(ctx, len(parents), func(parent int) (err error) {
 			branchCount := float64(len(parents[parent])) / clusterSize
-			if branchCount > float64(maxBranchCount) {
+			if branchCount > maxBranchCount {
 				// Each branch gets enough rows for a split of its own.
-				branchCount = min(math.Sqrt(branchCount), float64(maxBranchCount))
+				branchCount = min(math.Sqrt(branchCount), maxBranchCount)
 			}
 			children[parent], err = t.splitRows(ctx, rows, parents[parent], max(int(math.Round(branchCount)), 1))
 			return err
