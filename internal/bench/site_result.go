@@ -33,7 +33,7 @@ func (s *Step) AddFaultPeriod(period FaultPeriod) {
 // addSiteFigures sets the fields of result that are measured for each site.
 func (s *Step) addSiteFigures(result *Result, shares []*workerResult) {
 	seconds := shares[0].Duration.Seconds()
-	logBytes := shares[0].Usage.sumLogBytes(s.Config)
+	logBytes := shares[0].Usage.LogBytes
 	readsBySite := make([]stats.SiteReads, len(s.Sites))
 	result.Sites = map[string]SiteResult{}
 	for index, site := range s.Sites {

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -38,14 +37,14 @@ const (
 type nodeUsage struct {
 	CPUSeconds   float64
 	PeakRSSBytes int64
-	// LogBytes is the growth of an outbox node's logs. It leaves out the time between two samples that has a trim.
-	LogBytes float64
 }
 
 type clusterUsage struct {
 	// LinkBytes is what the nodes' connections carried over emulated links, by receiving site.
 	LinkBytes map[string]float64
-	Nodes     map[string]nodeUsage
+	// LogBytes is the size of the mutations that the outbox's leaders have added to the log.
+	LogBytes float64
+	Nodes    map[string]nodeUsage
 	// PeakRSSBytes is the highest sum over all nodes in one sample.
 	PeakRSSBytes int64
 	// Stores has the highest sum of each size in one sample.
@@ -74,21 +73,6 @@ func (s *StoreSizes) raiseTo(sample StoreSizes) {
 	s.DiskBytes = max(s.DiskBytes, sample.DiskBytes)
 	s.LiveBytes = max(s.LiveBytes, sample.LiveBytes)
 	s.HistoryBytes = max(s.HistoryBytes, sample.HistoryBytes)
-}
-
-// sumLogBytes returns the growth of the log over all outbox sets. In each it takes the least of the nodes that were
-// running, because a node that catches up copies older entries too.
-func (u *clusterUsage) sumLogBytes(config *cluster.Config) (sum float64) {
-	for _, set := range config.Outbox.Sets {
-		var least float64
-		for _, spec := range set.Nodes {
-			if growth := u.Nodes[spec.Name].LogBytes; growth > 0 {
-				least = min(cmp.Or(least, growth), growth)
-			}
-		}
-		sum += least
-	}
-	return sum
 }
 
 // series is one metric of one node.
@@ -165,14 +149,9 @@ func (m *usageMonitor) addTrafficSample(name string, page []byte) {
 		value, _ := findMetric(page, metric)
 		m.usage.LinkBytes[site] += m.takeIncrease(series{name, metric}, value)
 	}
-	logSize := series{name, "genpin_outbox_log_bytes"}
-	value := sumMetric(page, logSize.metric)
-	if last, hasLast := m.lastValues[logSize]; hasLast {
-		usage := m.usage.Nodes[name]
-		usage.LogBytes += max(value-last, 0)
-		m.usage.Nodes[name] = usage
-	}
-	m.lastValues[logSize] = value
+	const logMetric = "genpin_outbox_proposed_bytes_total"
+	value, _ := findMetric(page, logMetric)
+	m.usage.LogBytes += m.takeIncrease(series{name, logMetric}, value)
 }
 
 func (m *usageMonitor) addSample(name string, cpuSeconds float64, residentBytes int64) {
@@ -186,16 +165,6 @@ func (m *usageMonitor) getUsage() clusterUsage {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.usage
-}
-
-// sumMetric returns the sum of a metric over its labels.
-func sumMetric(page []byte, name string) (sum float64) {
-	for _, sample := range bytes.Split(page, []byte("\n"+name+"{"))[1:] {
-		line, _, _ := bytes.Cut(sample, []byte("\n"))
-		value, _ := strconv.ParseFloat(string(line[bytes.LastIndexByte(line, ' ')+1:]), 64)
-		sum += value
-	}
-	return sum
 }
 
 // findMetric returns the value of the series whose name, with any labels, is as on the page.
@@ -271,4 +240,14 @@ func getProcessCPUTime() time.Duration {
 	var usage unix.Rusage
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for invalid arguments
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// sumMetric returns the sum of a metric over its labels.
+func sumMetric(page []byte, name string) (sum float64) {
+	for _, sample := range bytes.Split(page, []byte("\n"+name+"{"))[1:] {
+		line, _, _ := bytes.Cut(sample, []byte("\n"))
+		value, _ := strconv.ParseFloat(string(line[bytes.LastIndexByte(line, ' ')+1:]), 64)
+		sum += value
+	}
+	return sum
 }

@@ -73,6 +73,9 @@ func (e *execution) recordReads(prefix string, w *window) {
 	e.figures.addCount(e.getFigureName(prefix+"error_count"), w.errorCount)
 	e.recordFigure(prefix+"read_p99_ms", stats.ToMilliseconds(w.reads.GetQuantile(0.99)))
 	e.recordFigure(prefix+"read_p999_ms", stats.ToMilliseconds(w.reads.GetQuantile(0.999)))
+	if len(e.Sites) > 1 {
+		e.recordFigure(prefix+"local_read_p99_ms", stats.ToMilliseconds(w.localReads.GetQuantile(0.99)))
+	}
 	for kind, latency := range w.slowestByKind {
 		e.recordFigure(prefix+"slowest_"+kind+"_read_ms", stats.ToMilliseconds(latency))
 	}

@@ -36,7 +36,9 @@ type window struct {
 	excludedSite string
 	// reads counts an error as infinite latency, and answers leaves it out.
 	reads, answers, refusals stats.Histogram
-	slowestByKind            map[string]time.Duration
+	// localReads has those of reads with a lease or a max_staleness.
+	localReads    stats.Histogram
+	slowestByKind map[string]time.Duration
 	// errorCount includes the refusals.
 	errorCount                                  int
 	errorKinds                                  map[errorKind]bool
@@ -161,19 +163,25 @@ func (o *observer) recordRead(outcome bench.Outcome) {
 		o.totals.answerCountAtError, o.totals.lastError = o.totals.answerCount, outcome.Err
 	}
 	kind := getReadKind(outcome.Read)
+	latency := outcome.Latency
+	if outcome.Err != nil {
+		latency = stats.Infinite
+	}
 	for _, w := range o.windows {
 		if o.isExcluded(w, outcome.Read.Site) {
 			continue
 		}
+		w.reads.Add(latency)
+		if kind != "default" {
+			w.localReads.Add(latency)
+		}
 		if outcome.Err != nil {
-			w.reads.Add(stats.Infinite)
 			w.errorCount++
 			if w.errorKinds[getErrorKind(outcome.Err)] = true; outcome.Err.Reason == apierror.Overloaded {
 				w.refusals.Add(outcome.Latency)
 			}
 			continue
 		}
-		w.reads.Add(outcome.Latency)
 		w.answers.Add(outcome.Latency)
 		if w.slowestByKind[kind] = max(w.slowestByKind[kind], outcome.Latency); kind == "default" {
 			w.highestStaleness = max(w.highestStaleness, outcome.Answer.Staleness)

@@ -147,6 +147,20 @@ func (e *execution) slowSite(ctx context.Context, a arguments) error {
 	return e.setSiteFaults(ctx, func(string) *faultpb.SetFaultsRequest { return &faultpb.SetFaultsRequest{SlowSite: slow} })
 }
 
+// measureOtherSites is begin-measurement without the clients of one site.
+func (e *execution) measureOtherSites(ctx context.Context, a arguments) error {
+	site, err := e.getSite(a.nodes[0])
+	if err == nil {
+		err = e.beginMeasurement(ctx, a)
+	}
+	e.updateWindows(func(w *window) {
+		if w == e.measurement {
+			w.excludedSite = site
+		}
+	})
+	return err
+}
+
 // loseNodes kills nodes behind a partition, so that no node or client sees a connection close.
 func (e *execution) loseNodes(ctx context.Context, a arguments) error {
 	if _, err := e.getSite(a.nodes[0]); err != nil {

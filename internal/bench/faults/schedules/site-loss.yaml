@@ -16,5 +16,8 @@ scenarios:
       - start restarted
       - await-serving restarted
       - await-publication
+      # The measured figures show what the rebuild costs the other sites.
+      - wait 2s
+      - measure-other-sites lost
       - rebuild-site lost
       - await-replicas
