@@ -1,0 +1,134 @@
+// Package blockcache keeps immutable byte blocks outside the Go heap, within a size limit.
+//
+// Eviction is CLOCK with a counter: a read raises a block's counter, the hand lowers it, and a block is evicted at 0.
+// So a block that is read often outlasts any number that are read once.
+package blockcache
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/hashtable"
+)
+
+const (
+	// A value of the table is a block's address, with its counter in the bits above.
+	addressMask = 1<<arena.AddressBits - 1
+	counterUnit = 1 << arena.AddressBits
+	maxCounter  = 3
+	// blockOverheadBytes is a block's share of the table, and its header in the arena.
+	blockOverheadBytes = 32
+	// A block above 1/maxBlockDivisor of the capacity is not cached, because it would evict too many others.
+	maxBlockDivisor = 16
+	// handStride makes the hand visit the table evenly. A sequential hand would leave it dense ahead and sparse behind.
+	handStride = 0x9e3779b97f4a7c15
+	// prefetchBytes is the part of a block that Prefetch loads.
+	prefetchBytes = 256
+)
+
+// Cache is safe for concurrent use. Keys must not be 0.
+type Cache struct {
+	capacityBytes int64
+	usedBytes     atomic.Int64
+	table         hashtable.Table
+
+	// mutex makes its holder the writer of table and memory. Reads do not need it.
+	mutex  sync.Mutex
+	memory arena.Arena
+	hand   uint64
+}
+
+// New returns an empty cache, which allocates memory as it fills. Only Close releases that.
+func New(capacityBytes int64) *Cache { return &Cache{capacityBytes: capacityBytes} }
+
+// AppendBlock appends the block of key to buffer, if it is cached.
+func (c *Cache) AppendBlock(buffer []byte, key uint64) (extended []byte, isCached bool) {
+	c.table.Visit(key, func(stored *atomic.Uint64) {
+		value := stored.Load()
+		if value/counterUnit < maxCounter {
+			stored.Store(value + counterUnit)
+		}
+		buffer = append(buffer, c.memory.Bytes(arena.Address(value&addressMask))...)
+		isCached = true
+	})
+	return buffer, isCached
+}
+
+// Prefetch reports whether the block of key is cached, and starts loading it into the processor's cache.
+func (c *Cache) Prefetch(key uint64) (isCached bool) {
+	c.table.Visit(key, func(stored *atomic.Uint64) {
+		c.memory.PrefetchBlock(arena.Address(stored.Load()&addressMask), prefetchBytes)
+		isCached = true
+	})
+	return isCached
+}
+
+// Add caches a copy of block, and evicts others to make room. It does nothing if key is cached.
+func (c *Cache) Add(key uint64, block []byte) {
+	byteCount := int64(len(block)) + blockOverheadBytes
+	if byteCount > min(c.capacityBytes/maxBlockDivisor, arena.MaxBlockBytes) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.table.Get(key) != 0 {
+		return
+	}
+	for c.usedBytes.Load()+byteCount > c.capacityBytes {
+		c.advanceHandLocked()
+	}
+	c.table.Set(key, uint64(c.memory.Store(block))+counterUnit)
+	c.usedBytes.Add(byteCount)
+}
+
+func (c *Cache) advanceHandLocked() {
+	c.hand += handStride
+	key, stored := c.table.Sample(c.hand)
+	if key == 0 {
+		return
+	}
+	if value := stored.Load(); value >= counterUnit {
+		stored.Store(value - counterUnit)
+	} else {
+		c.removeLocked(key)
+	}
+}
+
+// Remove evicts the block of key, and reports whether it was cached.
+func (c *Cache) Remove(key uint64) (wasCached bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.removeLocked(key)
+}
+
+func (c *Cache) removeLocked(key uint64) (wasCached bool) {
+	address := arena.Address(c.table.Delete(key) & addressMask)
+	if address == 0 {
+		return false
+	}
+	c.usedBytes.Add(-int64(len(c.memory.Bytes(address))) - blockOverheadBytes)
+	c.memory.Free(address)
+	return true
+}
+
+// RemoveFunc evicts the blocks whose keys isRemoved accepts. It takes time in proportion to the whole cache.
+func (c *Cache) RemoveFunc(isRemoved func(key uint64) bool) {
+	c.table.VisitAll(func(key, _ uint64) {
+		if isRemoved(key) {
+			c.Remove(key)
+		}
+	})
+}
+
+// GetUsedBytes returns the size of the cached blocks and of their bookkeeping. It never exceeds the capacity.
+func (c *Cache) GetUsedBytes() int64 { return c.usedBytes.Load() }
+
+// Close evicts every block and frees all memory.
+func (c *Cache) Close() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.table.Clear()
+	c.memory.Close()
+	c.usedBytes.Store(0)
+}

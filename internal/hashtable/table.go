@@ -1,0 +1,242 @@
+// Package hashtable maps uint64 to uint64 outside the Go heap, in 19 to 24 bytes an entry while it grows.
+//
+// One goroutine at a time, the writer, may change a Table, while any number read it. The table is divided into stripes,
+// each with linear probing and its own lock. The writer resizes a stripe without that lock, so no read waits for it.
+package hashtable
+
+import (
+	"fmt"
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/offheap"
+)
+
+const (
+	stripeBits  = 6
+	stripeCount = 1 << stripeBits
+	slotBytes   = 16
+	minSlots    = 8
+	// A stripe is resized to resizedLoadPercent once its load leaves [minLoadPercent, maxLoadPercent].
+	minLoadPercent     = 25
+	resizedLoadPercent = 68
+	maxLoadPercent     = 85
+	// maxHeapSlots keeps small stripes on the Go heap, where they need no mapping of their own.
+	maxHeapSlots = 1024
+	// multiplier is 2^64 divided by the golden ratio.
+	multiplier = 0x9e3779b97f4a7c15
+)
+
+// Table is ready to use as the zero value. Keys must not be 0.
+type Table struct {
+	stripes        [stripeCount]stripe
+	entryCount     atomic.Int64
+	allocatedBytes atomic.Int64
+}
+
+// slot is unused if its key is 0. Its value is accessed atomically, because Visit lets a reader change it.
+type slot struct {
+	key   uint64
+	value atomic.Uint64
+}
+
+type stripe struct {
+	mutex sync.RWMutex
+	// slots is empty or has an unused slot.
+	slots  []slot
+	count  int
+	memory offheap.Arena
+}
+
+func (t *Table) getStripe(key uint64) *stripe { return &t.stripes[key*multiplier>>(64-stripeBits)] }
+
+// getHome returns the index at which the search for key begins.
+func getHome(key uint64, slotCount int) int {
+	home, _ := bits.Mul64(key*multiplier<<stripeBits, uint64(slotCount))
+	return int(home)
+}
+
+// findSlot returns the index of key's slot, or else of the unused one for it.
+func findSlot(slots []slot, key uint64) int {
+	index := getHome(key, len(slots))
+	for slots[index].key != key && slots[index].key != 0 {
+		index++
+		if index == len(slots) {
+			index = 0
+		}
+	}
+	return index
+}
+
+// Get returns the value of key, or 0 if it is absent.
+func (t *Table) Get(key uint64) (value uint64) {
+	t.Visit(key, func(stored *atomic.Uint64) { value = stored.Load() })
+	return value
+}
+
+// Visit calls visit with the value of key, unless that is absent. Set and Delete of key wait until visit returns. A
+// change that visit makes may be lost.
+func (t *Table) Visit(key uint64, visit func(value *atomic.Uint64)) {
+	s := t.getStripe(key)
+	s.mutex.RLock()
+	if len(s.slots) > 0 {
+		if found := &s.slots[findSlot(s.slots, key)]; found.key == key {
+			visit(&found.value)
+		}
+	}
+	s.mutex.RUnlock()
+}
+
+// Prefetch starts loading the slot of key into the processor's cache.
+func (t *Table) Prefetch(key uint64) {
+	s := t.getStripe(key)
+	if !s.mutex.TryRLock() {
+		return
+	}
+	if len(s.slots) > 0 {
+		arena.PrefetchValue(&s.slots[getHome(key, len(s.slots))])
+	}
+	s.mutex.RUnlock()
+}
+
+// VisitAll calls visit for each entry. It visits an entry once if that exists throughout the call, and else at most once.
+// visit must not call the table.
+func (t *Table) VisitAll(visit func(key, value uint64)) {
+	var entries [][2]uint64
+	for index := range t.stripes {
+		s := &t.stripes[index]
+		s.mutex.RLock()
+		for slotIndex := range s.slots {
+			if current := &s.slots[slotIndex]; current.key != 0 {
+				entries = append(entries, [2]uint64{current.key, current.value.Load()})
+			}
+		}
+		s.mutex.RUnlock()
+		for _, entry := range entries {
+			visit(entry[0], entry[1])
+		}
+		entries = entries[:0]
+	}
+}
+
+// Sample returns the entry at or after position, which stands for a fraction of 2^64 of the table. The key is 0 if
+// there is none nearby. It belongs to the writer.
+func (t *Table) Sample(position uint64) (key uint64, value *atomic.Uint64) {
+	slots := t.stripes[position>>(64-stripeBits)].slots
+	start, _ := bits.Mul64(position<<stripeBits, uint64(len(slots)))
+	for index := int(start); index < len(slots); index++ {
+		if slots[index].key != 0 {
+			return slots[index].key, &slots[index].value
+		}
+	}
+	return 0, nil
+}
+
+// Set adds or replaces an entry. It belongs to the writer.
+func (t *Table) Set(key, value uint64) {
+	s := t.getStripe(key)
+	if (s.count+1)*100 > len(s.slots)*maxLoadPercent {
+		t.resize(s, s.count+1)
+	}
+	found := &s.slots[findSlot(s.slots, key)]
+	isNew := found.key == 0
+	s.mutex.Lock()
+	found.key = key
+	found.value.Store(value)
+	s.mutex.Unlock()
+	if isNew {
+		s.count++
+		t.entryCount.Add(1)
+	}
+}
+
+// Delete removes the entry of key, and returns its value or 0. It belongs to the writer.
+func (t *Table) Delete(key uint64) (value uint64) {
+	s := t.getStripe(key)
+	if s.count == 0 {
+		return 0
+	}
+	index := findSlot(s.slots, key)
+	if s.slots[index].key == 0 {
+		return 0
+	}
+	s.mutex.Lock()
+	value = s.slots[index].value.Load()
+	removeSlot(s.slots, index)
+	s.mutex.Unlock()
+	s.count--
+	t.entryCount.Add(-1)
+	if len(s.slots) > maxHeapSlots && s.count*100 < len(s.slots)*minLoadPercent {
+		t.resize(s, s.count)
+	}
+	return value
+}
+
+// removeSlot moves the following entries back, so that none is separated from its home by an unused slot.
+func removeSlot(slots []slot, gap int) {
+	getDistance := func(from, to int) int { return (to - from + len(slots)) % len(slots) }
+	for next := (gap + 1) % len(slots); slots[next].key != 0; next = (next + 1) % len(slots) {
+		if getDistance(getHome(slots[next].key, len(slots)), next) >= getDistance(gap, next) {
+			slots[gap].key = slots[next].key
+			slots[gap].value.Store(slots[next].value.Load())
+			gap = next
+		}
+	}
+	slots[gap].key = 0
+}
+
+// Reserve makes room for about entryCount entries. It belongs to the writer.
+func (t *Table) Reserve(entryCount int) {
+	for index := range t.stripes {
+		if s := &t.stripes[index]; s.count < entryCount/stripeCount {
+			t.resize(s, entryCount/stripeCount)
+		}
+	}
+}
+
+// resize panics, like the Go runtime, if the operating system refuses more memory.
+func (t *Table) resize(s *stripe, entryCount int) {
+	slotCount := max(entryCount*100/resizedLoadPercent+1, minSlots)
+	var memory offheap.Arena
+	var slots []slot
+	var err error
+	if slotCount <= maxHeapSlots {
+		slots = make([]slot, slotCount)
+	} else if slots, err = offheap.Allocate[slot](&memory, slotCount); err != nil {
+		panic(fmt.Errorf("hashtable: allocate %d slots: %w", slotCount, err))
+	}
+	for index := range s.slots {
+		if old := &s.slots[index]; old.key != 0 {
+			moved := &slots[findSlot(slots, old.key)]
+			moved.key = old.key
+			moved.value.Store(old.value.Load())
+		}
+	}
+	t.replaceSlots(s, slots, memory)
+}
+
+func (t *Table) replaceSlots(s *stripe, slots []slot, memory offheap.Arena) {
+	t.allocatedBytes.Add(int64(len(slots)-len(s.slots)) * slotBytes)
+	s.mutex.Lock()
+	s.slots = slots
+	s.mutex.Unlock()
+	s.memory.Release()
+	s.memory = memory
+}
+
+// Clear removes all entries and frees their memory. It belongs to the writer.
+func (t *Table) Clear() {
+	for index := range t.stripes {
+		t.replaceSlots(&t.stripes[index], nil, offheap.Arena{})
+		t.stripes[index].count = 0
+	}
+	t.entryCount.Store(0)
+}
+
+// Len returns the number of entries.
+func (t *Table) Len() int { return int(t.entryCount.Load()) }
+
+// GetAllocatedBytes returns the size of all slots.
+func (t *Table) GetAllocatedBytes() int64 { return t.allocatedBytes.Load() }
