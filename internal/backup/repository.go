@@ -1,9 +1,10 @@
 // Package backup keeps a cluster's objects in blob storage: the checkpoints of shards, the archive of the outbox, and the
 // records of its history.
 //
-// A backup is the object CLUSTER/STORE-SHARD/HISTORY/GENERATION-RANDOM.checkpoint. Invariants:
+// A backup is the object CLUSTER/STORE-SHARD/HISTORY/GENERATION-RANDOM.checkpoint. An increment has only the keys that have
+// changed since its parent, another backup, and is called GENERATION-RANDOM.after-PARENT.checkpoint. Invariants:
 //   - A backup counts only once its .verified marker exists, which is written after the backup is durable and has
-//     been read back completely.
+//     been read back completely. The ancestors of an increment lose their markers, and stay for as long as it does.
 //   - No object is ever overwritten, and a verified backup is removed only if two are newer, so several
 //     writers can work at once. One whose write fails removes all unverified objects, which may fail another's attempt.
 package backup
@@ -43,6 +44,8 @@ type Backup struct {
 	Generation uint64
 	// name is the key without its suffix. Names sort by generation.
 	name string
+	// parent is nil for a full backup.
+	parent *Backup
 }
 
 // DropSkipped returns a copy of backups without those of the generations that the lineage path has skipped.
@@ -65,21 +68,37 @@ func (h *History) GetBackups(shard *genpinv1.ShardIdentity) *Repository {
 // ListBackups returns the verified backups, newest first.
 func (r *Repository) ListBackups(ctx context.Context) ([]Backup, error) {
 	keys, err := r.listKeys(ctx)
-	var backups []Backup
-	for _, key := range keys {
-		name, isMarker := strings.CutSuffix(key, verifiedSuffix)
-		digits, _, _ := strings.Cut(strings.TrimPrefix(name, r.prefix), "-")
-		generation, parseErr := strconv.ParseUint(digits, 10, 64)
-		if isMarker && parseErr == nil && slices.Contains(keys, name+checkpointSuffix) {
-			backups = append(backups, Backup{Generation: generation, name: name})
-		}
-	}
-	return backups, err
+	return r.findBackups(keys), err
 }
 
-// OpenBackup returns the bytes of a backup, which checkpoint.NewReader decodes. A read that fails with EIO also wraps storekit.ErrCorrupt.
+func (r *Repository) findBackups(keys []string) (backups []Backup) {
+	objects := indexObjects(keys)
+	for _, key := range keys {
+		name, isMarker := strings.CutSuffix(key, verifiedSuffix)
+		if backup := r.resolveChain(name, objects); isMarker && backup != nil {
+			backups = append(backups, *backup)
+		}
+	}
+	return backups
+}
+
+func (r *Repository) parseGeneration(name string) (generation uint64, isValid bool) {
+	digits, _, _ := strings.Cut(strings.TrimPrefix(name, r.prefix), "-")
+	generation, err := strconv.ParseUint(digits, 10, 64)
+	return generation, err == nil
+}
+
+// OpenBackup returns the bytes of a backup, merged with its ancestors, which checkpoint.NewReader decodes.
+// A read that fails with EIO also wraps storekit.ErrCorrupt.
 func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadCloser, error) {
-	input, err := r.openObject(ctx, backup.name+checkpointSuffix)
+	if backup.parent != nil {
+		return r.openChain(ctx, backup), nil
+	}
+	return r.openCheckpoint(ctx, backup.name+checkpointSuffix)
+}
+
+func (r *Repository) openCheckpoint(ctx context.Context, key string) (io.ReadCloser, error) {
+	input, err := r.openObject(ctx, key)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +120,17 @@ func (r backupReader) Read(buffer []byte) (int, error) {
 // It keeps previous, the newest backup that the caller has listed, because the outbox's archive may reach neither this one nor
 // that of a concurrent writer. onProgress is called for every chunk that is verified.
 func (r *Repository) WriteBackup(ctx context.Context, generation uint64, previous Backup, write func(io.Writer) error, onProgress func()) error {
+	return r.WriteIncrement(ctx, generation, Backup{}, previous, write, onProgress)
+}
+
+// WriteIncrement is WriteBackup of the keys that have changed since parent, a result of SelectParent.
+func (r *Repository) WriteIncrement(
+	ctx context.Context, generation uint64, parent, previous Backup, write func(io.Writer) error, onProgress func(),
+) error {
 	backup := Backup{Generation: generation, name: fmt.Sprintf("%s%020d-%016x", r.prefix, generation, rand.Uint64())}
+	if parent.name != "" {
+		backup.name += parentSeparator + strings.TrimPrefix(getID(parent.name), r.prefix)
+	}
 	if err := r.freeRemovedBackups(ctx); err != nil {
 		return err
 	}
@@ -175,9 +204,10 @@ func (r *Repository) removeUnverifiedObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	backups := r.findBackups(keys)
 	for _, key := range keys {
 		name := strings.TrimSuffix(strings.TrimSuffix(key, checkpointSuffix), verifiedSuffix)
-		if !slices.Contains(keys, name+verifiedSuffix) {
+		if !slices.Contains(keys, name+verifiedSuffix) && !isNeededBy(key, backups) {
 			if err := r.removeObject(ctx, key); err != nil {
 				return err
 			}
@@ -188,16 +218,15 @@ func (r *Repository) removeUnverifiedObjects(ctx context.Context) error {
 
 // removeOldBackups also removes what writers that crashed have left behind.
 func (r *Repository) removeOldBackups(ctx context.Context, previous Backup) error {
-	backups, err := r.ListBackups(ctx)
+	keys, err := r.listKeys(ctx)
+	backups := r.findBackups(keys)
 	if err != nil || len(backups) < RetainedCount {
 		return err
 	}
-	keys, err := r.listKeys(ctx)
-	if err != nil {
-		return err
-	}
+	oldestName := min(backups[RetainedCount-1].name, previous.name)
+	backups = slices.DeleteFunc(backups, func(backup Backup) bool { return backup.name < oldestName })
 	for _, key := range keys {
-		if key < min(backups[RetainedCount-1].name, previous.name) {
+		if key < oldestName && !isNeededBy(key, backups) {
 			if err := r.removeObject(ctx, key); err != nil {
 				return err
 			}
