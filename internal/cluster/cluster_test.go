@@ -88,7 +88,7 @@ func TestParseNamesTheCauseOfAnError(t *testing.T) {
 		{"shard: 1", "shard: 0", "stores.graph.replicas has no replica for shard 1"},
 		{"shard_count: 2", "shard_count: 2\n    engine: rocks", `stores.graph.engine "rocks"`},
 		{"shard_count: 2", "shard_count: 2\n    engine: postgres", `node "graph-0": postgres_url must be set`},
-		{"  document:", "  document:\n    engine: postgres", "stores.document.engine must be memory or pebble"},
+		{"  document:", "  document:\n    engine: postgres", "stores.document.engine must be memory or disk"},
 		{"name: graph-1", "name: graph-{1}", "a value that contains braces needs quotes"},
 		{"127.0.0.1:9", "127.0.0.1:7", `address "127.0.0.1:7" is already used by node "graph-0"`},
 		{"127.0.0.1:9", "0.0.0.0:9", "must name a host that others can reach"},

@@ -42,7 +42,7 @@ type Engine string
 // The storage engines.
 const (
 	EngineMemory   Engine = "memory"
-	EnginePebble   Engine = "pebble"
+	EngineDisk     Engine = "disk"
 	EnginePostgres Engine = "postgres"
 )
 
@@ -127,8 +127,11 @@ type Store struct {
 	Engine     Engine `yaml:"engine"`
 	// PostgresURL is the default of the replicas' PostgresURL.
 	PostgresURL string `yaml:"postgres_url,omitempty"`
-	// HistoryBudget bounds the bytes of superseded versions in each replica.
-	HistoryBudget ByteSize `yaml:"history_budget"`
+	// HistoryBudget bounds the bytes of superseded versions in each replica, unless it is 0. Code reads GetHistoryBudget.
+	HistoryBudget ByteSize `yaml:"history_budget,omitempty"`
+	// CacheSize bounds the memory in which each host of the disk engine keeps what it has read or written, unless it is 0.
+	// Code reads GetCacheSize.
+	CacheSize ByteSize `yaml:"cache_size,omitempty"`
 	// MissingCapabilities are those that an adapter of the document store lacks. The outbox refuses what needs them.
 	MissingCapabilities []Capability `yaml:"missing_capabilities,omitempty,flow"`
 	Replicas            []*Node      `yaml:"replicas"`

@@ -21,7 +21,7 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 const nameRule = "1 to 63 letters, digits, '.', '_' or '-', starting with a letter or digit"
 
 func newDefaultConfig() *Config {
-	store := Store{ShardCount: 1, Engine: EngineMemory, HistoryBudget: 2 * GiB}
+	store := Store{ShardCount: 1, Engine: EngineMemory}
 	return &Config{
 		DataDirectory:     "data",
 		LeaseTTL:          60 * time.Second,
@@ -51,6 +51,9 @@ func (c *Config) complete(baseDirectory string) error {
 		node.Role = RoleGateway
 	}
 	for _, kind := range StoreKinds {
+		if store := c.GetStore(kind); store.Engine == formerDiskEngine {
+			store.Engine = EngineDisk
+		}
 		for _, node := range c.GetStore(kind).Replicas {
 			node.Role, node.Store = RoleStore, kind
 			if err := node.completeShards(); err != nil {
@@ -170,11 +173,11 @@ func (c *Config) validateStore(kind StoreKind) error {
 	if store.ShardCount < 1 || store.ShardCount > SlotCount {
 		return fmt.Errorf("stores.%s.shard_count %d must be between 1 and %d", kind, store.ShardCount, SlotCount)
 	}
-	if !slices.Contains([]Engine{EngineMemory, EnginePebble, EnginePostgres}, store.Engine) {
-		return fmt.Errorf("stores.%s.engine %q must be memory, pebble or postgres", kind, store.Engine)
+	if !slices.Contains([]Engine{EngineMemory, EngineDisk, EnginePostgres}, store.Engine) {
+		return fmt.Errorf("stores.%s.engine %q must be memory, disk or postgres", kind, store.Engine)
 	}
 	if kind == StoreDocument && store.Engine == EnginePostgres {
-		return errors.New("stores.document.engine must be memory or pebble, because the postgres engine cannot search vectors")
+		return errors.New("stores.document.engine must be memory or disk, because the postgres engine cannot search vectors")
 	}
 	if err := validateMissingCapabilities(kind, store.MissingCapabilities); err != nil {
 		return err
@@ -199,7 +202,10 @@ func (c *Config) validateStore(kind StoreKind) error {
 			return fmt.Errorf("stores.%s.replicas has no replica for shard %d; if it was moved, add it to the shards of its hosts", kind, shard)
 		}
 	}
-	return checkPositive(fmt.Sprintf("stores.%s.history_budget", kind), store.HistoryBudget)
+	if err := checkPositive(fmt.Sprintf("stores.%s.cache_size", kind), store.GetCacheSize()); err != nil {
+		return err
+	}
+	return checkPositive(fmt.Sprintf("stores.%s.history_budget", kind), store.GetHistoryBudget())
 }
 
 func (c *Config) validateNodes() error {

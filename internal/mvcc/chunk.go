@@ -101,3 +101,15 @@ func DecodeChunk(chunk []byte, visit func(Version) error) error {
 	}
 	return nil
 }
+
+// VisitChunks calls visit with each remaining chunk of exporter, and returns the first error. A chunk is valid during the call.
+func VisitChunks(exporter Exporter, visit func(chunk []byte) error) (err error) {
+	const chunkBytes = 256 << 10
+	var chunk []byte
+	for isDone := false; !isDone && err == nil; {
+		if chunk, isDone, err = exporter.Next(chunk[:0], chunkBytes); err == nil {
+			err = visit(chunk)
+		}
+	}
+	return err
+}

@@ -187,6 +187,8 @@ type Statistics struct {
 	MarkCount int64
 	// AllocatedBytes is the memory held by the engine, free space included.
 	AllocatedBytes int64
+	// FileBytes is the size of the engine's files.
+	FileBytes int64
 	// ReservedDiskBytes estimates the free disk space that the engine's next flush and compaction need.
 	ReservedDiskBytes int64
 }

@@ -1,40 +1,45 @@
 package mvcc
 
 import (
-	"bytes"
-	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // NewStressedMemoryEngine returns a memory engine with tiny nodes and only the
 // hash bits of hashMask, so that small tests build deep trees and collisions.
 func NewStressedMemoryEngine(hashMask uint64) Engine { return newMemoryEngine(48, hashMask) }
 
-// CountComparisons returns options whose engine adds its key comparisons to count.
-func CountComparisons(options PebbleOptions, count *atomic.Int64) PebbleOptions {
-	options.comparer = newPebbleComparer()
-	options.comparer.Compare = func(first, second []byte) int {
-		count.Add(1)
-		return bytes.Compare(first, second)
-	}
-	return options
+// NewStressedDiskEngine returns a disk engine with tiny nodes and segments, and 64 buckets.
+func NewStressedDiskEngine(pool *DiskPool, fs vfs.FS, directory string) *DiskEngine {
+	e := NewDiskEngine(pool, fs, directory)
+	e.bucketMask = 63
+	e.leafBytes = 512
+	e.segmentBytes = 32 << 10
+	return e
 }
 
-// KeyCountingEngine adds KeyCount to the statistics of a Pebble engine, by reading all of it.
-type KeyCountingEngine struct{ Engine }
+// CountKeys returns the Statistics.KeyCount of a disk engine, by reading all of it.
+func CountKeys(e *DiskEngine) int64 {
+	exporter, err := e.Export(e.floor.Load(), maxGeneration-1)
+	if err != nil {
+		return -1
+	}
+	defer exporter.Close()
+	keys := map[string]bool{}
+	for isDone := false; !isDone && err == nil; {
+		var chunk []byte
+		chunk, isDone, err = exporter.Next(nil, 1<<20)
+		_ = DecodeChunk(chunk, func(version Version) error {
+			keys[string(version.Key)] = true
+			return nil
+		})
+	}
+	return int64(len(keys))
+}
 
-func (e KeyCountingEngine) GetStatistics() Statistics {
-	statistics := e.Engine.GetStatistics()
-	_ = e.Engine.(*pebbleEngine).withIterator(func(iterator *pebble.Iterator) error {
-		var previous []byte
-		for valid := iterator.SeekGE([]byte{kindVersion}); valid; valid = iterator.Next() {
-			if prefix := iterator.Key()[:getKeyPrefixLength(iterator.Key())]; !bytes.Equal(prefix, previous) {
-				previous = bytes.Clone(prefix)
-				statistics.KeyCount++
-			}
-		}
-		return nil
-	})
-	return statistics
+// NewSmallDiskEngine returns a disk engine with small nodes and segments.
+func NewSmallDiskEngine(pool *DiskPool, fs vfs.FS, directory string) *DiskEngine {
+	e := NewDiskEngine(pool, fs, directory)
+	e.leafBytes = 4 << 10
+	e.segmentBytes = 128 << 10
+	return e
 }

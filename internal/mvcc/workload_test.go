@@ -4,21 +4,18 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"strconv"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/mvcc"
 )
 
 var (
-	keyCount         = flag.Int("keys", 100_000, "benchmark key count")
-	pebbleCacheBytes = flag.Int64("pebble-cache-bytes", 0, "benchmark the Pebble engine with this cache size instead of the memory engine")
+	keyCount = flag.Int("keys", 100_000, "benchmark key count")
 )
 
 // The write rate and history window of the `local` profile, on one shard.
@@ -42,16 +39,8 @@ type workload struct {
 
 func newWorkload(b *testing.B) *workload {
 	w := &workload{b: b, random: rand.New(rand.NewPCG(1, 0)), generation: 1 << 24, value: make([]byte, 1<<20)}
-	// Incompressible values keep Pebble's files as large as the data.
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.value)
-	if *pebbleCacheBytes == 0 {
-		w.Engine = mvcc.NewMemoryEngine()
-	} else {
-		directory, err := os.MkdirTemp("", "genpin-engine")
-		require.NoError(b, err)
-		w.Engine, err = mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: vfs.Default, Directory: directory, CacheBytes: *pebbleCacheBytes})
-		require.NoError(b, err)
-	}
+	w.Engine = mvcc.NewMemoryEngine()
 	b.Cleanup(func() { require.NoError(b, w.Close()) })
 	return w
 }

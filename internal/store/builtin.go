@@ -26,22 +26,23 @@ import (
 // reads. The runtime polls the network only every 10 ms while none is idle. See journal/staged-transactions.md.
 const processorsPerSpanGoroutine = 4
 
-// pebbleCacheBytes is the block cache of each shard.
-const pebbleCacheBytes = 512 << 20
-
-// builtinStorage is the host.Storage of the memory and pebble engines.
+// builtinStorage is the host.Storage of the memory and disk engines.
 type builtinStorage struct {
 	fs      vfs.FS
-	engine  cluster.Engine
 	isGraph bool
 	disk    *local.Disk
 	// index is nil unless this is a document host.
-	index             *document.Index
-	compactionLimiter *mvcc.CompactionLimiter
+	index *document.Index
+	// pool is nil for the memory engine.
+	pool *mvcc.DiskPool
 }
 
 func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err error) {
-	s := &builtinStorage{fs: n.FS, engine: engine, isGraph: n.Spec.Store == cluster.StoreGraph, compactionLimiter: mvcc.NewCompactionLimiter()}
+	s := &builtinStorage{fs: n.FS, isGraph: n.Spec.Store == cluster.StoreGraph}
+	if engine == cluster.EngineDisk {
+		s.openPool(n)
+		defer s.pool.Close()
+	}
 	if n.Spec.Store == cluster.StoreDocument {
 		s.index = document.NewIndex(document.Options{KeepsBodiesInEngine: engine != cluster.EngineMemory})
 	}
@@ -57,6 +58,7 @@ func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err e
 	defer s.disk.Close()
 	registerCounter(n, "checkpoints_total", "Local checkpoints written.", s.disk.GetCheckpointCount)
 	registerCounter(n, "log_bytes_total", "Bytes replayed from and appended to the commit log.", s.disk.GetLogByteCount)
+	registerGauge(n, "disk_bytes", "The size of the files in the data directory.", s.disk.MeasureFiles)
 
 	ctx, cancel := context.WithCancel(ctx)
 	var checkpointing sync.WaitGroup
@@ -71,19 +73,31 @@ func registerCounter(n *node.Node, name, help string, getValue func() uint64) {
 	promauto.With(n.Metrics).NewCounterFunc(options, func() float64 { return float64(getValue()) })
 }
 
-func (s *builtinStorage) openEngine(directory string) (engine mvcc.Engine, err error) {
+func registerGauge(n *node.Node, name, help string, getValue func() int64) {
+	options := prometheus.GaugeOpts{Name: host.MetricPrefix + name, Help: help}
+	promauto.With(n.Metrics).NewGaugeFunc(options, func() float64 { return float64(getValue()) })
+}
+
+func (s *builtinStorage) openPool(n *node.Node) {
+	cacheBytes := int64(n.Config.GetStore(n.Spec.Store).GetCacheSize())
+	s.pool = mvcc.NewDiskPool(cacheBytes)
+	n.Logger.Info("using the disk engine", "cache_size", cacheBytes, "io_uring", s.pool.UsesIOURing())
+	registerCounter(n, "disk_reads_total", "Reads from segment files.", s.pool.GetReadCount)
+	registerGauge(n, "cached_bytes", "The size of the blocks in the cache.", s.pool.GetCachedBytes)
+}
+
+func (s *builtinStorage) openEngine(directory string) (mvcc.Engine, error) {
 	switch {
-	case s.engine != cluster.EngineMemory:
-		engine, err = mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: s.fs, Directory: directory, CompactionLimiter: s.compactionLimiter, CacheBytes: pebbleCacheBytes})
+	case s.pool != nil && s.index != nil:
+		return s.index.NewDiskStore(mvcc.NewDiskEngine(s.pool, s.fs, directory)), nil
+	case s.pool != nil:
+		return mvcc.NewDiskEngine(s.pool, s.fs, directory), nil
+	case s.index != nil:
+		return s.index.NewStore(mvcc.NewMemoryEngine()), nil
 	case s.isGraph:
-		engine = mvcc.NewGraphMemoryEngine()
-	default:
-		engine = mvcc.NewMemoryEngine()
+		return mvcc.NewGraphMemoryEngine(), nil
 	}
-	if err != nil || s.index == nil {
-		return engine, err
-	}
-	return s.index.NewStore(engine), nil
+	return mvcc.NewMemoryEngine(), nil
 }
 
 func (s *builtinStorage) ListShards() ([]uint32, error) { return s.disk.ListShards() }
@@ -109,9 +123,6 @@ func (s *builtinStorage) Commit(_ context.Context, backends []storekit.Backend, 
 }
 
 func (s *builtinStorage) IsQuick(searches []*genpinv1.SearchQuery) bool {
-	if s.engine != cluster.EngineMemory {
-		return false
-	}
 	return len(searches) == 0 || s.index == nil || s.index.IsQuick(searches)
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -24,7 +23,16 @@ func runForEachStore(t *testing.T, configure func(*cluster.Config), test func(*f
 	t.Parallel()
 	for _, kind := range allStores {
 		for _, shardCount := range []int{1, 3} {
-			t.Run(fmt.Sprint(kind, "/", shardCount), func(t *testing.T) { test(newHostFixture(t, kind, shardCount, configure)) })
+			for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EngineDisk} {
+				t.Run(fmt.Sprint(kind, "/", shardCount, "/", engine), func(t *testing.T) {
+					test(newHostFixture(t, kind, shardCount, func(config *cluster.Config) {
+						setEngine(config, engine)
+						if configure != nil {
+							configure(config)
+						}
+					}))
+				})
+			}
 		}
 	}
 }
@@ -97,29 +105,6 @@ func TestRestoreReplacesDataUnderReadInProgress(t *testing.T) {
 				f.second.RequireOutcome(f.second.waitForHead(), "")
 			})
 		})
-	}
-}
-
-func TestExcessBatchesAreRefused(t *testing.T) {
-	f := newFixture(t, genpinv1.Store_STORE_FEATURE, func(config *cluster.Config) { config.Stores.Feature.Engine = cluster.EnginePebble })
-	f.first.startProcess()
-	head := f.first.waitForHead()
-	stream, err := f.first.Client.Read(t.Context(), grpc.WaitForReady(true))
-	require.NoError(t, err)
-	f.first.setPaused(host.FailpointReadAdmitted, true)
-	request := &genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{{Generation: head, Key: []byte("key"), ScanLimit: 1}}}
-	for range host.MaxConcurrentBatches + 1 {
-		require.NoError(t, stream.Send(request))
-	}
-	response, err := stream.Recv()
-	require.NoError(t, err)
-	require.EqualValues(t, apierror.Overloaded, response.Lookups[0].Error.GetReason())
-
-	f.first.setPaused(host.FailpointReadAdmitted, false)
-	for range host.MaxConcurrentBatches {
-		response, err := stream.Recv()
-		require.NoError(t, err)
-		require.Nil(t, response.Lookups[0].Error)
 	}
 }
 

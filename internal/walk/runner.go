@@ -1,6 +1,7 @@
 package walk
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/bilmora/genpin/internal/apierror"
@@ -46,6 +47,7 @@ type Runner struct {
 	// sharedBudget is what remains for the current batch.
 	sharedBudget int
 	fetches      []hostFetch
+	postponed    []int
 
 	lookup storewire.Lookup
 	rows   mvcc.Rows
@@ -61,6 +63,8 @@ type hostWalk struct {
 	failure *apierror.Error
 	// isAbandoned is set if the walk exceeded a limit. The gateway repeats it, and so names the request's own field.
 	isAbandoned bool
+	// isPostponed is set if a read has returned mvcc.ErrNotCached.
+	isPostponed bool
 	// isActive is set while the walk can advance on this host.
 	isActive  bool
 	ownBudget int
@@ -75,10 +79,12 @@ type hostFetch struct {
 
 func (f *hostFetch) getVertex() *vertex { return f.walk.walker.fetches[f.index] }
 
-// AppendResults appends one element of StoreReadResponse.walks for each encoded HostWalk.
+// AppendResults appends one element of StoreReadResponse.walks for each encoded HostWalk, except those of ListPostponed.
 func (r *Runner) AppendResults(response []byte, requests [][]byte, source Source) []byte {
 	r.sharedBudget = sharedBudget
-	for group := range slices.Chunk(requests, groupSize) {
+	r.postponed = r.postponed[:0]
+	for start := 0; start < len(requests); start += groupSize {
+		group := requests[start:min(start+groupSize, len(requests))]
 		if len(response) > maxResponseBytes {
 			for range group {
 				response = wire.AppendHeader(response, storewire.ResponseWalks, 0)
@@ -93,15 +99,25 @@ func (r *Runner) AppendResults(response []byte, requests [][]byte, source Source
 			r.readRound()
 		}
 		for index := range walks {
-			response = walks[index].finish(response)
+			if walks[index].isPostponed {
+				r.postponed = append(r.postponed, start+index)
+			} else {
+				response = walks[index].appendResult(response)
+			}
+			walks[index].release()
 		}
 	}
 	return response
 }
 
+// ListPostponed returns the indexes of the walks for which a reader has returned mvcc.ErrNotCached in the last
+// AppendResults. They are valid until the next.
+func (r *Runner) ListPostponed() []int { return r.postponed }
+
 func (h *hostWalk) start(request []byte, pool *Pool) {
 	h.generation, h.failure = h.query.decodeRequest(request)
 	h.isAbandoned = false
+	h.isPostponed = false
 	h.isActive = h.failure == nil
 	h.ownBudget = ownBudget
 	if h.isActive {
@@ -109,8 +125,7 @@ func (h *hostWalk) start(request []byte, pool *Pool) {
 	}
 }
 
-// finish appends the result, and releases the walk's memory.
-func (h *hostWalk) finish(response []byte) []byte {
+func (h *hostWalk) appendResult(response []byte) []byte {
 	response, start := wire.BeginLargeField(response, storewire.ResponseWalks)
 	if h.failure != nil {
 		response = wire.AppendMessage(response, storewire.ResultError, h.failure.ToProto())
@@ -118,9 +133,13 @@ func (h *hostWalk) finish(response []byte) []byte {
 		response = h.walker.appendHostResult(response)
 	}
 	wire.EndLargeField(response, start)
+	return response
+}
+
+// release returns the walk's memory to the pool.
+func (h *hostWalk) release() {
 	h.walker.Release()
 	h.walker.DiscardPage(maxPooledPageBytes)
-	return response
 }
 
 // planRound advances the active walks, and reports whether they need lookups that this host can answer.
@@ -128,7 +147,7 @@ func (r *Runner) planRound(walks []hostWalk, source Source) bool {
 	r.fetches = r.fetches[:0]
 	for walkIndex := range walks {
 		walk := &walks[walkIndex]
-		if !walk.isActive {
+		if !walk.isActive || walk.isPostponed {
 			continue
 		}
 		// A result makes the walk active again.
@@ -183,6 +202,7 @@ func (r *Runner) readFetch(fetch *hostFetch) {
 	lookup.VersionLimit = min(lookup.VersionLimit, budget/skippedVersionCost)
 	err := readLookup(fetch.reader, walk.generation, lookup, &r.rows, &r.result)
 	r.spendBudget(walk, lookupCost+r.rows.Len()*rowCost+r.rows.GetByteCount()+r.rows.SkippedCount*skippedVersionCost)
+	walk.isPostponed = walk.isPostponed || errors.Is(err, mvcc.ErrNotCached)
 	if err == nil && walk.walker.AddResult(fetch.index, &r.result) {
 		walk.isActive = true
 	}

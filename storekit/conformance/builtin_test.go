@@ -34,7 +34,7 @@ func newStartFunc(engine cluster.Engine) conformance.StartFunc {
 
 func TestBuiltInEngines(t *testing.T) {
 	t.Parallel()
-	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EnginePebble} {
+	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EngineDisk} {
 		for _, kind := range []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH, genpinv1.Store_STORE_DOCUMENT} {
 			t.Run(fmt.Sprintf("%s/%s", engine, kind), func(t *testing.T) {
 				t.Parallel()

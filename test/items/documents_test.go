@@ -69,7 +69,7 @@ func (c *testCluster) requireNoteState(tokenFields string) {
 }
 
 func TestVectorsAndOwnDocumentsWithEveryEngine(t *testing.T) {
-	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EnginePebble} {
+	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EngineDisk} {
 		t.Run(string(engine), func(t *testing.T) {
 			t.Parallel()
 			c := startNoteCluster(t, cluster.Shape{DocumentShardCount: 3, DocumentShardsPerHost: 2}, func(config *cluster.Config) {

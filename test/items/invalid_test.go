@@ -94,7 +94,7 @@ func (c *testCluster) waitForStatus(text string, isPresent bool) {
 }
 
 func TestMarksLastUntilTheirItemsAreWritten(t *testing.T) {
-	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EnginePebble} {
+	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EngineDisk} {
 		t.Run(string(engine), func(t *testing.T) {
 			t.Parallel()
 			shape := cluster.Shape{GraphShardCount: 2, GraphShardsPerHost: 2, DocumentShardCount: 2, DocumentShardsPerHost: 1}

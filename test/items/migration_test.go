@@ -162,7 +162,7 @@ func (m *migration) countMissingVectors() uint64 {
 }
 
 func TestModelIsReplacedUnderLoad(t *testing.T) {
-	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EnginePebble} {
+	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EngineDisk} {
 		for _, oldName := range []string{"", "small"} {
 			t.Run(fmt.Sprintf("%s from %q", engine, oldName), func(t *testing.T) {
 				t.Parallel()

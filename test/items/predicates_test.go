@@ -74,7 +74,7 @@ func (c *testCluster) readMessage(request *genpinv1.GetContextRequest) *genpinv1
 }
 
 func TestPredicatesWithEveryEngine(t *testing.T) {
-	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EnginePebble, cluster.EnginePostgres} {
+	for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EngineDisk, cluster.EnginePostgres} {
 		t.Run(string(engine), func(t *testing.T) {
 			t.Parallel()
 			configure := useEngine(engine)

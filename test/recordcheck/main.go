@@ -42,7 +42,7 @@ func main() {
 		"the genpin executable; without it, the record in -directory is only checked",
 	)
 	flag.StringVar(&o.directory, "directory", "recordcheck-output", "receives the record, the data and the logs")
-	flag.StringVar(&o.engine, "engine", string(cluster.EngineMemory), "memory or pebble")
+	flag.StringVar(&o.engine, "engine", string(cluster.EngineMemory), "memory or disk")
 	flag.Uint64Var(&o.seed, "seed", 1, "selects the workload and the faults")
 	flag.IntVar(&o.setCount, "outbox-set-count", 1, "number of outbox sets")
 	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "time after which no further episode of faults begins")

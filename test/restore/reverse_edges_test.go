@@ -45,7 +45,7 @@ func (c *testCluster) requireOwners(sessionToken string, expectedIDs ...string) 
 }
 
 func TestRestoredClusterCompletesAndKeepsReverseEdges(t *testing.T) {
-	for _, engine := range []cluster.Engine{cluster.EnginePebble, cluster.EnginePostgres} {
+	for _, engine := range []cluster.Engine{cluster.EngineDisk, cluster.EnginePostgres} {
 		t.Run(string(engine), func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, cluster.Shape{GraphShardCount: 2, GraphShardsPerHost: 2}, func(config *cluster.Config) {

@@ -30,14 +30,22 @@ const (
 
 // RunRandomFaults draws a cluster, a workload and a schedule of faults from the platform's seed, and returns what the
 // audit's checker finds. Each wait for the cluster after a fault may take RecoveryTimeout.
-func RunRandomFaults(t *testing.T, platform *Platform) *checker.Report {
+func RunRandomFaults(t *testing.T, platform *Platform, engine cluster.Engine) *checker.Report {
 	random := rand.New(rand.NewPCG(platform.Seed, randomLabel))
 	local := drawCluster(random)
+	local.Engine = engine
 	local.Platform = platform
 	local.PlatformFaults = platform.listFaults()
 	hasSites := random.IntN(4) == 0
 	local.Configure = func(config *cluster.Config) {
 		config.DocumentCacheSize = 8 << 20
+		for _, kind := range cluster.StoreKinds {
+			// The disk engine flushes several times a second, and its cache holds a part of the data.
+			if store := config.GetStore(kind); store.Engine == cluster.EngineDisk {
+				store.CacheSize = 32 << 10
+				config.Checkpoint.LogSize = 32 << 10
+			}
+		}
 		if hasSites {
 			platform.spreadOverSites(config)
 		}
@@ -63,7 +71,6 @@ func drawCluster(random *rand.Rand) audit.LocalOptions {
 	pickNumber := func(numbers ...int) int { return numbers[random.IntN(len(numbers))] }
 	local := audit.LocalOptions{
 		Shape:              DefaultShape,
-		Engine:             cluster.EngineMemory,
 		UsesTLS:            random.IntN(8) == 0,
 		IsInitialLoad:      random.IntN(4) == 0,
 		LeaseTTL:           6 * time.Second,

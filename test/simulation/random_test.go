@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/test/audit/checker"
 	"github.com/bilmora/genpin/test/simulation"
 )
@@ -17,17 +18,20 @@ var exercisedPromises = []checker.Promise{
 }
 
 // TestRandomFaults runs a few seeds. scripts/simulate -s runs any number of them.
-func TestRandomFaults(t *testing.T) {
+func TestRandomFaults(t *testing.T) { runRandomFaults(t, cluster.EngineMemory, 4) }
+
+func TestRandomFaultsOnDisk(t *testing.T) { runRandomFaults(t, cluster.EngineDisk, 2) }
+
+func runRandomFaults(t *testing.T, engine cluster.Engine, seedCount uint64) {
 	t.Parallel()
 	if testing.Short() {
 		t.Skip("the test simulates a cluster under load")
 	}
-	const seedCount = 4
 	for seed := uint64(1); seed <= seedCount; seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
 			simulation.RunOnPlatform(t, seed, func(t *testing.T, platform *simulation.Platform) {
-				report := simulation.RunRandomFaults(t, platform)
+				report := simulation.RunRandomFaults(t, platform, engine)
 				require.Zero(t, report.CountViolations(), "%v", report)
 				require.NotEmpty(t, report.FaultCounts)
 				for _, promise := range exercisedPromises {

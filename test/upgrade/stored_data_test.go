@@ -33,12 +33,20 @@ type storedCluster struct {
 
 // The release is killed, so this one finds checkpoints, logs after them, backups, an archive and an open backfill.
 func TestStoredDataOpensWhole(t *testing.T) {
-	for _, commit := range []string{firstReleaseCommit, previousReleaseCommit} {
-		t.Run(commit, func(t *testing.T) {
+	// The cluster file keeps the name pebble, which now means the disk engine.
+	for _, test := range []struct {
+		commit string
+		engine cluster.Engine
+	}{{firstReleaseCommit, "memory"}, {previousReleaseCommit, "memory"}, {previousReleaseCommit, "pebble"}} {
+		commit := test.commit
+		t.Run(fmt.Sprint(commit, "/", test.engine), func(t *testing.T) {
 			t.Parallel()
 			c := &storedCluster{t: t, release: buildRelease(t, commit)}
 			config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: 3, CoordinatorCount: 3, GraphShardCount: 2})
 			config.Checkpoint.Interval = time.Second
+			for _, kind := range cluster.StoreKinds {
+				config.GetStore(kind).Engine = test.engine
+			}
 			installedPath := filepath.Join(t.TempDir(), "genpin")
 			installBinary(t, installedPath, c.release.binary)
 			c.processes = clustertest.Start(t, config, supervisor.Options{Binary: installedPath})
@@ -63,6 +71,9 @@ func TestStoredDataOpensWhole(t *testing.T) {
 			require.NoError(t, c.processes.WaitUntilServing(t.Context()))
 			require.EqualExportedValues(t, expected, c.readCustomers(sessionToken))
 			c.checkBackfills(ended, open)
+			if test.engine == "pebble" {
+				c.checkMigratedDirectories()
+			}
 			waitForFormatVersion(t, c.processes, format.Current)
 			c.checkFirstCutBeginsAnEpoch()
 			c.checkReleasedHostIsRefused(installedPath, commit)
@@ -71,6 +82,21 @@ func TestStoredDataOpensWhole(t *testing.T) {
 				require.NotContains(t, readLog(t, c.processes, spec.Name), "corrupt", spec.Name)
 			}
 		})
+	}
+}
+
+// checkMigratedDirectories requires that every host has converted its own files, and starts from the result.
+func (c *storedCluster) checkMigratedDirectories() {
+	for _, kind := range cluster.StoreKinds {
+		for _, spec := range c.processes.Config.GetStore(kind).Replicas {
+			directory := filepath.Join(c.processes.GetDataDirectory(spec.Name), "state", fmt.Sprint("shard-", spec.Shards[0]))
+			require.DirExists(c.t, filepath.Join(directory, "segments"))
+			require.NoDirExists(c.t, filepath.Join(directory, "engine"))
+			require.NoError(c.t, c.processes.Kill(spec.Name))
+			require.NoError(c.t, c.processes.Start(spec.Name))
+			require.NoError(c.t, c.processes.WaitUntilServing(c.t.Context()))
+			require.NotContains(c.t, readLog(c.t, c.processes, spec.Name), "restored data")
+		}
 	}
 }
 

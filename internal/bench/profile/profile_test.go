@@ -28,7 +28,7 @@ func writeVectorSet(t *testing.T, documents ...[]float32) string {
 
 func TestEmbeddedProfilesAreValid(t *testing.T) {
 	require.ElementsMatch(t, []string{
-		"assistant", "full", "local", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "sites", "smoke",
+		"assistant", "full", "local", "local-disk", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "sites", "smoke",
 	}, ListNames())
 	for _, name := range ListNames() {
 		_, err := Load(name)
@@ -66,7 +66,7 @@ func TestLoadAppliesOverridesToFile(t *testing.T) {
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "custom.yaml")
 	require.NoError(t, os.WriteFile(path, content, 0o600))
-	p, err := Load(path, "shape.replica_count=3", "reads_per_second=[1,2]", "cluster_settings.lease_ttl=2s", "cluster_settings.stores.graph.engine=pebble")
+	p, err := Load(path, "shape.replica_count=3", "reads_per_second=[1,2]", "cluster_settings.lease_ttl=2s", "cluster_settings.stores.graph.engine=disk")
 	require.NoError(t, err)
 	require.Equal(t, []int{3, 12}, []int{p.Shape.ReplicaCount, p.Shape.GraphShardCount})
 	require.Equal(t, []float64{1, 2}, p.ReadsPerSecond)
@@ -74,7 +74,7 @@ func TestLoadAppliesOverridesToFile(t *testing.T) {
 	config := &cluster.Config{Margin: time.Second, Stores: cluster.Stores{Graph: cluster.Store{ShardCount: 12}}}
 	require.NoError(t, p.ApplyClusterSettings(config))
 	require.Equal(t, &cluster.Config{
-		Margin: time.Second, LeaseTTL: 2 * time.Second, Stores: cluster.Stores{Graph: cluster.Store{ShardCount: 12, Engine: cluster.EnginePebble}},
+		Margin: time.Second, LeaseTTL: 2 * time.Second, Stores: cluster.Stores{Graph: cluster.Store{ShardCount: 12, Engine: cluster.EngineDisk}},
 	}, config)
 }
 

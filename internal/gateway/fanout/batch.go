@@ -72,6 +72,7 @@ func (r *Router[T]) newBatch(h *host[T]) *batch[T] {
 	b.host = h
 	b.id = r.lastBatchID
 	b.message = wire.AppendVarint(b.message, storewire.RequestID, b.id)
+	b.message = wire.AppendVarint(b.message, storewire.RequestAcceptsParts, 1)
 	return b
 }
 
@@ -172,6 +173,7 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 	var answeringStore genpinv1.Store
 	r.schemas = r.schemas[:0]
 	var resultCounts [kindCount]int
+	var postponed []byte
 	fields := wire.Reader{Rest: response}
 	for fields.Next() {
 		switch k, isResult := getResultKind(&fields); {
@@ -185,6 +187,8 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 			answeringStore = genpinv1.Store(fields.Integer)
 		case fields.Number == storewire.ResponseHistoryID:
 			historyID = fields.Integer
+		case fields.Number == storewire.ResponsePostponedQueries:
+			postponed = fields.Bytes
 		case fields.Number == storewire.ResponseSchemas:
 			r.schemas = append(r.schemas, storewire.DecodeGenerationSchema(fields.Bytes))
 		}
@@ -210,6 +214,14 @@ func (r *Router[T]) handleResponse(h *host[T], response []byte) {
 		r.getStore(h.store).queueDelay.AddSample(roundTrip - h.minRoundTrip)
 	}
 	isWellFormed := !fields.IsMalformed
+	if len(postponed) > 0 {
+		if rest := r.splitPostponed(b, postponed); rest != nil {
+			h.sent = slices.Insert(h.sent, index, rest)
+			h.unansweredCount++
+		} else {
+			isWellFormed = false
+		}
+	}
 	for k, queries := range b.queries {
 		isWellFormed = isWellFormed && len(queries) == resultCounts[k]
 	}

@@ -127,6 +127,8 @@ type Router[T Tag] struct {
 	freeBatches []*batch[T]
 	// schemas is that of the response that is being applied.
 	schemas storewire.GenerationSchemas
+	// postponed is a buffer of splitPostponed.
+	postponed []int
 }
 
 // NewRouter starts with the replicas of the cluster file, until ApplyRoutes lists others.

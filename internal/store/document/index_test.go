@@ -7,6 +7,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -16,8 +17,17 @@ import (
 	"github.com/bilmora/genpin/internal/vector"
 )
 
+func newEmptyStore(t testing.TB, index *Index) *Store {
+	if !index.options.KeepsBodiesInEngine {
+		return index.NewStore(mvcc.NewMemoryEngine())
+	}
+	pool := mvcc.NewDiskPool(1 << 20)
+	t.Cleanup(pool.Close)
+	return index.NewDiskStore(mvcc.NewDiskEngine(pool, vfs.NewMem(), "/segments"))
+}
+
 func openStore(t testing.TB, index *Index, schema *genpinv1.DocumentSchema) *Store {
-	store := index.NewStore(mvcc.NewMemoryEngine())
+	store := newEmptyStore(t, index)
 	t.Cleanup(func() { require.NoError(t, store.Close()) })
 	require.NoError(t, store.SetSchema(&genpinv1.Schema{Documents: schema}))
 	return store

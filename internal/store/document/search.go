@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/vector"
@@ -75,6 +76,7 @@ type pendingSearch struct {
 
 	found        vector.HitBuffer
 	engineValues []byte
+	session      mvcc.DiskSession
 	messages     []genpinv1.SearchHit
 	hits         []*genpinv1.SearchHit
 	release      func()
@@ -118,7 +120,8 @@ func isHeavyRequest(request *genpinv1.SearchQuery) bool {
 
 // IsQuick reports whether a Search of requests is expected to be so short that other work may wait for it.
 func (x *Index) IsQuick(requests []*genpinv1.SearchQuery) bool {
-	if len(requests) == 0 || x.options.KeepsBodiesInEngine {
+	mayReadDisk := x.options.KeepsBodiesInEngine && slices.ContainsFunc(requests, (*genpinv1.SearchQuery).GetIncludeValues)
+	if len(requests) == 0 || mayReadDisk {
 		return false
 	}
 	name := requests[0].VectorName
@@ -287,17 +290,25 @@ func removeText(body []byte) []byte {
 	return wire.AppendHeader(labels, storewire.DocumentText, 0)
 }
 
-// readBodies sets the Payload of the hits that rule selects from their stores.
+// readBodies sets the Payload of the hits that rule selects from their stores. It waits for a disk only if the query
+// requires values. The gateway fetches one that it lacks with a lookup, which then loads it into the cache.
 func (p *pendingSearch) readBodies(hits []vector.Hit, rule *vector.PayloadRule) (failedStore *Store, err error) {
 	p.engineValues = p.engineValues[:0]
+	p.session.IsNonBlocking = !p.request.IncludeValues
+	defer p.session.Reset()
+	if p.request.IncludeValues {
+		p.prefetchBodies(hits)
+	}
 	for i := range hits {
 		hit := &hits[i]
 		if !rule.CanSelectPayload(hit.Created) {
 			continue
 		}
 		store := p.stores[hit.ShardIndex]
-		extended, versionGeneration, err := store.getBody(hit.ID, p.request.Generation, p.engineValues)
-		if err != nil {
+		extended, versionGeneration, err := store.readBody(&p.session, hit.ID, p.request.Generation, p.engineValues)
+		if errors.Is(err, mvcc.ErrNotCached) {
+			continue
+		} else if err != nil {
 			return store, err
 		}
 		if versionGeneration != hit.Created {

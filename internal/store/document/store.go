@@ -3,7 +3,7 @@
 //
 // Invariants:
 //   - A shared document with a default vector is held once, in a vector.Shard. The inner engine holds its
-//     vector.RecordID (and, with Options.KeepsBodiesInEngine, the fields before the vector). Reads and
+//     vector.RecordID (and, with Options.KeepsBodiesInEngine, the whole value). Reads and
 //     exports restore the whole value, so nothing outside this package sees a vector.RecordID.
 //   - Every such put has a row in the default vector's index with the same lifetime. A document without that vector,
 //     and the mark of an invalid one, are held by the inner engine alone, so no search of it can return them.
@@ -106,7 +106,8 @@ func (s *Store) insertRow(generation uint64, mutation *mvcc.Mutation) (vector.Re
 	}
 	var innerBody []byte
 	if s.index.options.KeepsBodiesInEngine {
-		innerBody, row.Payload = row.Payload, nil
+		innerBody = mutation.Value
+		row.Payload = nil
 	}
 	record, err := rows.Insert(row)
 	if err != nil {
@@ -270,7 +271,7 @@ func (s *Store) Get(key, subkey []byte, generation uint64, buffer []byte) ([]byt
 func (s *Store) appendWholeValue(buffer, innerValue []byte, generation uint64) ([]byte, error) {
 	record, body := splitInnerValue(innerValue)
 	buffer = append(buffer, body...)
-	if record == noRecord {
+	if record == noRecord || s.index.options.KeepsBodiesInEngine {
 		return buffer, nil
 	}
 	err := s.rows.Load().ReadRow(record, generation, func(payload []byte, values []float32) {
@@ -286,6 +287,9 @@ func (s *Store) getBody(id []byte, generation uint64, buffer []byte) ([]byte, ui
 		return buffer, 0, err
 	}
 	record, body := splitInnerValue(extended[len(buffer):])
+	if s.index.options.KeepsBodiesInEngine {
+		body = removeVector(body)
+	}
 	extended = append(extended[:len(buffer)], body...)
 	if record != noRecord && !s.index.options.KeepsBodiesInEngine {
 		err = s.rows.Load().ReadRow(record, generation, func(payload []byte, _ []float32) {
@@ -327,6 +331,9 @@ func (s *Store) GetStatistics() mvcc.Statistics {
 	if shard := s.rows.Load(); shard != nil {
 		rows := shard.GetStatistics()
 		extraBytes := int64(computeVectorFieldSize(shard.space.options.Dimension) - recordIDBytes)
+		if s.index.options.KeepsBodiesInEngine {
+			extraBytes = 0
+		}
 		statistics.LiveBytes += int64(rows.LiveRowCount)*extraBytes + int64(rows.LivePayloadBytes)
 		statistics.SupersededBytes += int64(rows.SupersededRowCount)*extraBytes + int64(rows.SupersededPayloadBytes)
 		statistics.AllocatedBytes += int64(rows.AllocatedBytes)

@@ -130,7 +130,7 @@ func newHost(n *node.Node, storage Storage) *Host {
 		node:             n,
 		store:            storeByKind[n.Spec.Store],
 		storage:          storage,
-		supersededBudget: uint64(settings.HistoryBudget),
+		supersededBudget: uint64(settings.GetHistoryBudget()),
 		directiveArrived: make(chan struct{}, 1),
 	}
 	for _, index := range n.Spec.Shards {

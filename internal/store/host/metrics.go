@@ -19,6 +19,7 @@ type metrics struct {
 	followers                             prometheus.Gauge
 	readBatches, lookups, searches, walks prometheus.Counter
 	subscriptionFailures, protocolErrors  prometheus.Counter
+	postponedQueries                      prometheus.Counter
 	queryErrors, restores, backups        *prometheus.CounterVec
 }
 
@@ -89,6 +90,7 @@ func registerMetrics(h *Host) *metrics {
 		searches:             f.newCounter("searches_total", "Searches received."),
 		walks:                f.newCounter("walks_total", "Walks received."),
 		subscriptionFailures: f.newCounter("subscription_failures_total", "Subscriptions that ended or were abandoned."),
+		postponedQueries:     f.newCounter("postponed_queries_total", "Lookups and walks that waited for the disk."),
 		protocolErrors:       f.newCounter("protocol_errors_total", "Subscriptions with a gap, a malformed response or another history."),
 		queryErrors:          f.newCounterVector("query_errors_total", "Lookups and searches that failed.", "reason"),
 		restores:             f.newCounterVector("restores_total", "Completed restores.", "source"),

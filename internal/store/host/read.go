@@ -120,10 +120,11 @@ func (c *readStream) dispatchBatch(batch *readBatch) {
 	c.metrics.walks.Add(float64(len(batch.walks)))
 	searchCount := int64(len(batch.searches))
 	c.metrics.searches.Add(float64(searchCount))
-	if !c.isAboutToReach(batch.newestGeneration) && c.storage.IsQuick(batch.searches) {
-		c.sendResponse(batch, nil)
+	isQuick := !c.isAboutToReach(batch.newestGeneration) && c.storage.IsQuick(batch.searches)
+	if isQuick && c.answerFromMemory(batch) {
 		return
 	}
+	searchCount = int64(len(batch.searches))
 	batchTotal, searchTotal := c.batchCount.Add(1), c.searchCount.Add(searchCount)
 	releaseCapacity := func() {
 		c.batchCount.Add(-1)
@@ -139,7 +140,9 @@ func (c *readStream) dispatchBatch(batch *readBatch) {
 		defer c.running.Done()
 		defer releaseCapacity()
 		c.waitForGeneration(batch.newestGeneration)
-		c.sendResponse(batch, nil)
+		if isQuick || !c.answerFromMemory(batch) {
+			c.sendResponse(batch, nil)
+		}
 	})
 }
 
@@ -167,11 +170,42 @@ func (h *Host) waitForGeneration(generation uint64) {
 	}
 }
 
+// answerFromMemory answers batch and releases it, unless some of its queries need the disk. It leaves at least those in
+// batch then.
+func (c *readStream) answerFromMemory(batch *readBatch) (isAnswered bool) {
+	batch.attempt.session.IsNonBlocking = true
+	buffer := c.buildResponse(batch, nil)
+	postponedCount := batch.attempt.getPostponedCount()
+	if postponedCount == 0 {
+		batch.releaseToPool()
+		c.sendBuffer(buffer)
+		return true
+	}
+	c.metrics.postponedQueries.Add(float64(postponedCount))
+	if batch.canAnswerInPart() {
+		*buffer = batch.takePostponed(*buffer)
+		c.sendBuffer(buffer)
+	} else {
+		direct.BufferPool.Put(buffer)
+	}
+	return false
+}
+
 // sendResponse answers batch and releases it. If refusal is not nil, every query fails with it.
 func (c *readStream) sendResponse(batch *readBatch, refusal *apierror.Error) {
+	batch.attempt.session.IsNonBlocking = false
+	buffer := c.buildResponse(batch, refusal)
+	batch.releaseToPool()
+	c.sendBuffer(buffer)
+}
+
+func (c *readStream) buildResponse(batch *readBatch, refusal *apierror.Error) *[]byte {
 	buffer := direct.BufferPool.Get(int(min(max(2*c.lastResponseSize.Load(), minResponseBufferBytes), maxResponseBufferBytes)))
 	*buffer = c.encodeResponse(c.stream.Context(), (*buffer)[:0], batch, refusal)
-	batch.releaseToPool()
+	return buffer
+}
+
+func (c *readStream) sendBuffer(buffer *[]byte) {
 	c.lastResponseSize.Store(int64(len(*buffer)))
 	c.sendMutex.Lock()
 	defer c.sendMutex.Unlock()

@@ -33,6 +33,7 @@ type readBatch struct {
 	// subkeys holds the Subkeys of all lookups.
 	subkeys          [][]byte
 	newestGeneration uint64
+	acceptsParts     bool
 
 	results storekit.Results
 	attempt readAttempt
@@ -49,6 +50,8 @@ func (b *readBatch) releaseToPool() {
 	clear(b.searches)
 	b.id = 0
 	b.newestGeneration = 0
+	b.acceptsParts = false
+	b.attempt.session.Reset()
 	b.lookups = b.lookups[:0]
 	b.subkeys = b.subkeys[:0]
 	b.searches = b.searches[:0]
@@ -75,6 +78,8 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 		switch fields.Number {
 		case storewire.RequestID:
 			b.id = fields.Integer
+		case storewire.RequestAcceptsParts:
+			b.acceptsParts = fields.Integer != 0
 		case storewire.RequestLookups:
 			err = b.decodeLookup(fields.Bytes)
 		case storewire.RequestWalks:

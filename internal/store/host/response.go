@@ -27,8 +27,10 @@ const prefetchWindow = 32
 
 // engineBackend is a built-in backend, on which the host can prefetch and run walks.
 type engineBackend interface {
-	// GetEngine returns nil unless the data is loaded.
-	GetEngine() mvcc.Reader
+	// GetReader returns nil unless the data is loaded. A disk engine reads through session.
+	GetReader(session *mvcc.DiskSession) mvcc.Reader
+	// LookupWith is Backend.Lookup through a result of GetReader.
+	LookupWith(reader mvcc.Reader, lookups []storekit.Lookup, results *storekit.Results) error
 }
 
 // shardAccess is what one attempt knows about one shard. It is zero for a shard that is not on the host.
@@ -83,6 +85,11 @@ type readAttempt struct {
 	// schemas has the generations of the admitted queries.
 	schemas storewire.GenerationSchemas
 
+	// session outlasts the attempt, so the next one of the batch reads the blocks that this one has missed, all at once.
+	session mvcc.DiskSession
+	// postponedLookups and postponedWalks are the indexes of the queries that have no result because they need the disk.
+	postponedLookups, postponedWalks []int
+
 	// lookupShards holds the shard of each lookup.
 	lookupShards []int
 	// The buffers of appendSearches.
@@ -105,6 +112,7 @@ func (h *Host) encodeResponse(ctx context.Context, buffer []byte, batch *readBat
 		buffer = wire.AppendVarint(buffer, storewire.ResponseHistoryID, attempt.historyID)
 		if len(batch.walks) > 0 {
 			buffer = batch.getWalkRunner().AppendResults(buffer, batch.walks, attempt)
+			attempt.postponedWalks = batch.walkRunner.ListPostponed()
 		}
 		batch.results.Reset(buffer)
 		attempt.readLookups(ctx, batch.lookups, &batch.results)
@@ -121,6 +129,8 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 	a.shards = slices.Grow(a.shards[:0], len(a.table.byIndex))[:len(a.table.byIndex)]
 	a.historyID = 0
 	a.schemas = a.schemas[:0]
+	a.postponedLookups = a.postponedLookups[:0]
+	a.postponedWalks = nil
 	isAnyReadable := false
 	for _, held := range a.table.held {
 		access := &a.shards[held.Identity.Shard]
@@ -140,7 +150,7 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 		access.durable = access.view.Generation
 		access.lineage = access.view.GetLineage()
 		if held.engineBackend != nil {
-			access.engine = held.engineBackend.GetEngine()
+			access.engine = held.engineBackend.GetReader(&a.session)
 		}
 	}
 	if isAnyReadable {
@@ -257,7 +267,9 @@ func (a *readAttempt) readLookups(ctx context.Context, lookups []storekit.Lookup
 			end++
 		}
 		length := len(results.Buffer)
-		if err := access.held.Backend.Lookup(ctx, lookups[start:end], results); err != nil {
+		if access.engine != nil {
+			a.readEngineLookups(lookups, start, end, results)
+		} else if err := access.held.Backend.Lookup(ctx, lookups[start:end], results); err != nil {
 			results.Reset(results.Buffer[:length])
 			for range end - start {
 				results.FailResult(a.describeFailure(shardIndex, err))

@@ -14,9 +14,6 @@ const (
 	commitSpaceFactor = 2
 	// New data may take 1/logMarginDivisor of its size in the log more in a checkpoint than the engine's statistics count.
 	logMarginDivisor = 4
-	// The log may take 1/logEngineDivisor of engineBytes, because the documented disk size lacks all of that upper estimate
-	// for a shard of up to one memtable. A round starts at half of that.
-	logEngineDivisor = 4
 	// restorePollInterval is the time between the checks of a restore that waits for a round.
 	restorePollInterval = 50 * time.Millisecond
 )
@@ -27,6 +24,8 @@ type admission struct {
 	admittedBytes atomic.Int64
 	// isRoundRequested is set by a refused commit, and cleared by an admitted one or an empty log.
 	isRoundRequested atomic.Bool
+	// stalledFlushCount is the number of flushes that wait for disk space. Commits would grow their shards' memtables.
+	stalledFlushCount atomic.Int32
 	// temporaryBytes is the size of the checkpoint that is being written. The round's estimate already includes it.
 	temporaryBytes atomic.Int64
 	// replacementMutex is held while a checkpoint replaces its predecessor, when temporaryBytes and the disk disagree.
@@ -52,12 +51,7 @@ func (u diskUsage) getMarginBytes() int64 {
 
 // getAdmissionBytes returns the free space that a commit must leave.
 func (s *roundSpace) getAdmissionBytes(usage diskUsage) int64 {
-	requiredBytes := s.getRequiredBytes() + usage.getMarginBytes()
-	// engineBytes is an upper estimate, so it delays commits only while a round would free a significant amount of log.
-	if usage.logBytes > max(usage.dataBytes/maxWriteAmplification, s.engineBytes/logEngineDivisor) {
-		requiredBytes += s.engineBytes
-	}
-	return requiredBytes
+	return s.getRequiredBytes() + s.flushBytes + usage.getMarginBytes()
 }
 
 // GetMaxCommitBytes returns the size beyond which a commit should take no further generation.
@@ -70,7 +64,7 @@ func (b *Backend) AdmitCommit(byteCount int) (release func(), isAdmitted bool) {
 	commitBytes := commitSpaceFactor * int64(byteCount)
 	admittedBytes := d.admission.admittedBytes.Add(commitBytes)
 	release = func() { d.admission.admittedBytes.Add(-commitBytes) }
-	isAdmitted = d.hasSpareBytes(admittedBytes)
+	isAdmitted = d.admission.stalledFlushCount.Load() == 0 && d.hasSpareBytes(admittedBytes)
 	d.admission.isRoundRequested.Store(!isAdmitted)
 	if !isAdmitted {
 		release()

@@ -14,19 +14,16 @@ import (
 const admissionDataBytes = 1 << 20
 
 // openShardWithSpareBytes returns a shard of admissionDataBytes on a disk that has spareBytes beyond its first checkpoint.
-func openShardWithSpareBytes(t *testing.T, spareBytes uint64, openEngine func(string) (mvcc.Engine, error)) *Backend {
+func openShardWithSpareBytes(t *testing.T, spareBytes uint64) *Backend {
 	fs := &sizedFS{FS: vfs.NewMem(), t: t, totalBytes: 2*admissionDataBytes + spareBytes}
 	d := openDisk(t, fs, "/host", nil)
-	if openEngine != nil {
-		d.options.OpenEngine = openEngine
-	}
 	b := openShards(t, d, 1)[0]
 	require.NoError(t, b.Commit(t.Context(), newBatch(t, 1, 0, 1, make([]byte, admissionDataBytes))))
 	return b
 }
 
 func TestConcurrentCommitsShareTheSpareSpace(t *testing.T) {
-	b := openShardWithSpareBytes(t, 3*admissionDataBytes, nil)
+	b := openShardWithSpareBytes(t, 3*admissionDataBytes)
 	release, isAdmitted := b.AdmitCommit(admissionDataBytes)
 	require.True(t, isAdmitted)
 	require.Nil(t, b.disk.findDueBackend(1))
@@ -38,25 +35,35 @@ func TestConcurrentCommitsShareTheSpareSpace(t *testing.T) {
 	require.True(t, isAdmitted)
 }
 
-func TestCommitsLeaveTheSpaceOfPebbleFlushes(t *testing.T) {
-	b := openShardWithSpareBytes(t, 3*admissionDataBytes/2, func(directory string) (mvcc.Engine, error) {
-		return mvcc.OpenPebbleEngine(mvcc.PebbleOptions{FS: vfs.NewMem(), Directory: directory})
-	})
-	require.Same(t, b, b.disk.findDueBackend(1))
-	require.InEpsilon(t, 3*admissionDataBytes/2, b.RequestSpace(0), 0.05, "a spool file leaves the round and a quarter of the engine's estimate")
-	_, isAdmitted := b.AdmitCommit(1)
-	require.False(t, isAdmitted)
-	require.NoError(t, b.disk.replaceCheckpoint(t.Context(), b))
-	_, isAdmitted = b.AdmitCommit(1)
-	require.True(t, isAdmitted, "the engine's estimate delays no commit once the log is truncated")
-	require.NoError(t, b.Commit(t.Context(), newBatch(t, 2, 1, 1, make([]byte, admissionDataBytes/16))))
-	_, isAdmitted = b.AdmitCommit(1)
-	require.True(t, isAdmitted, "the log may take a small part of the engine's estimate")
+func TestCommitsLeaveTheSpaceOfAFlush(t *testing.T) {
+	pool := mvcc.NewDiskPool(0)
+	t.Cleanup(pool.Close)
+	fs := &sizedFS{FS: vfs.NewMem(), t: t, totalBytes: 8 * admissionDataBytes}
+	d := openDisk(t, fs, "/host", nil)
+	d.options.OpenEngine = func(directory string) (mvcc.Engine, error) { return mvcc.NewDiskEngine(pool, fs, directory), nil }
+	b := openShards(t, d, 1)[0]
+	generation := uint64(0)
+	for release, isAdmitted := b.AdmitCommit(1 << 16); isAdmitted; release, isAdmitted = b.AdmitCommit(1 << 16) {
+		generation++
+		batch := newBatch(t, generation, int(generation%32), 1, make([]byte, 1<<16))
+		batch.Floor = generation
+		require.NoError(t, b.Commit(t.Context(), batch))
+		release()
+	}
+	require.Less(t, generation<<16, fs.totalBytes/2)
+	// The refusal starts a flush, which fits the disk and lets the log be trimmed.
+	_, err := b.Collect(t.Context(), 1)
+	require.NoError(t, err)
+	running := b.data.flushes.running
+	<-running.done
+	require.NoError(t, running.err)
+	_, isAdmitted := b.AdmitCommit(1 << 16)
+	require.True(t, isAdmitted)
 }
 
 func TestCheckpointEstimateOmitsHistoryThatASnapshotRetains(t *testing.T) {
 	const valueBytes, windowGenerationCount = admissionDataBytes / 16, 4
-	b := openShardWithSpareBytes(t, 3*admissionDataBytes/2, nil)
+	b := openShardWithSpareBytes(t, 3*admissionDataBytes/2)
 	snapshot, err := b.OpenSnapshot(t.Context())
 	require.NoError(t, err)
 	defer snapshot.Close()

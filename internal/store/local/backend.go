@@ -37,6 +37,8 @@ type Backend struct {
 	// data and record belong to the writer.
 	data   *dataset
 	record []byte
+	// damage is the error of a closed disk engine that could not read its files. Load reports it until a restore.
+	damage error
 
 	// checkpointMutex is held while the checkpointer works on the shard's files.
 	checkpointMutex wait.Mutex
@@ -62,6 +64,8 @@ type checkpointInfo struct {
 	// time is when the checkpoint was written or loaded, and duration how long the checkpointer took to write it.
 	time     time.Time
 	duration time.Duration
+	// isManifest says that a disk engine wrote it, so its data is in segments.
+	isManifest bool
 }
 
 // Commit implements storekit.Backend. Disk.Commit commits to several shards at once.
@@ -89,6 +93,7 @@ func (b *Backend) isOpenedBy(batch *genpinv1.CommitBatch) bool {
 }
 
 func (b *Backend) finishCommit(batch *genpinv1.CommitBatch) {
+	b.addReplayCost(len(b.record))
 	if cap(b.record) > maxRetainedRecordBytes {
 		b.record = nil
 	}
@@ -99,9 +104,18 @@ func (b *Backend) finishCommit(batch *genpinv1.CommitBatch) {
 	b.data.history.raiseFloor(b.state.Floor)
 }
 
+// addReplayCost counts a record of recordBytes that has been applied.
+func (b *Backend) addReplayCost(recordBytes int) {
+	b.disk.replayCost.Add(int64(recordBytes) + mutationReplayCost*b.data.mutationCount)
+	b.data.mutationCount = 0
+}
+
 // Collect implements storekit.Backend.
-func (b *Backend) Collect(_ context.Context, versionLimit int) (bool, error) {
+func (b *Backend) Collect(ctx context.Context, versionLimit int) (bool, error) {
 	more, err := b.data.engine.Collect(b.state.Floor, versionLimit)
+	if err == nil && b.data.diskEngine != nil {
+		err = b.scheduleFlush(ctx)
+	}
 	return more, classifyEngineError(err)
 }
 
@@ -110,6 +124,18 @@ func (b *Backend) GetEngine() mvcc.Reader {
 	data := b.readable.Load()
 	if data == nil {
 		return nil
+	}
+	return data.engine
+}
+
+// GetReader returns what lookups and walks read, or nil unless the data is loaded. A disk engine reads through session.
+func (b *Backend) GetReader(session *mvcc.DiskSession) mvcc.Reader {
+	data := b.readable.Load()
+	switch {
+	case data == nil:
+		return nil
+	case data.diskEngine != nil:
+		return session.Bind(data.diskEngine)
 	}
 	return data.engine
 }
@@ -141,15 +167,35 @@ func (b *Backend) Close() error {
 	if data == nil {
 		return nil
 	}
+	data.stopFlush()
+	if data.diskEngine != nil {
+		b.damage = data.diskEngine.GetDamage()
+	}
 	return data.engine.Close()
 }
 
 // OpenSnapshot implements storekit.Backend.
 func (b *Backend) OpenSnapshot(context.Context) (storekit.Snapshot, error) {
-	return b.openSnapshot()
+	return b.openSnapshot(0)
 }
 
-func (b *Backend) openSnapshot() (*snapshot, error) {
+// RememberChanges is mvcc.DiskEngine.RememberChanges. It reports false for another engine.
+func (b *Backend) RememberChanges(generation uint64) bool {
+	data := b.readable.Load()
+	if data == nil || data.diskEngine == nil {
+		return false
+	}
+	data.diskEngine.RememberChanges(generation)
+	return true
+}
+
+// OpenChanges is OpenSnapshot of the keys that have changed after afterGeneration. See mvcc.DiskEngine.ExportChanges.
+func (b *Backend) OpenChanges(_ context.Context, afterGeneration uint64) (storekit.Snapshot, error) {
+	return b.openSnapshot(afterGeneration)
+}
+
+// openSnapshot includes all keys if afterGeneration is 0.
+func (b *Backend) openSnapshot(afterGeneration uint64) (*snapshot, error) {
 	// The mutex keeps the floor from rising between reading the state and starting the export.
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -161,7 +207,7 @@ func (b *Backend) openSnapshot() (*snapshot, error) {
 	if mark.position == 0 {
 		mark = b.disk.log.getEnd()
 	}
-	exporter, err := data.engine.Export(b.state.Floor, b.state.Generation)
+	exporter, err := data.export(b.state, afterGeneration)
 	return &snapshot{Exporter: exporter, backend: b, data: data, state: b.state, mark: mark}, err
 }
 
@@ -201,19 +247,20 @@ func (b *Backend) discardCheckpoint() error {
 		return err
 	}
 	b.setCheckpoint(nil)
+	b.damage = nil
 	return nil
 }
 
 // classifyError marks the errors that prove damaged files with storekit.ErrCorrupt.
 func classifyError(err error) error {
-	if isFileCorruption(err) || errors.Is(err, mvcc.ErrCorruptChunk) {
+	if isFileCorruption(err) || errors.Is(err, mvcc.ErrCorruptChunk) || errors.Is(err, mvcc.ErrDamaged) {
 		return fmt.Errorf("%w: %w", storekit.ErrCorrupt, err)
 	}
-	return classifyEngineError(err)
+	return err
 }
 
-// classifyEngineError marks damage to an engine with storekit.ErrUnavailable. Its files are scratch space, which the next Load
-// rebuilds from the checkpoint and the log.
+// classifyEngineError marks damage to a loaded engine with storekit.ErrUnavailable. The Load that follows then reports
+// storekit.ErrCorrupt, so the shard is restored from a peer or a backup.
 func classifyEngineError(err error) error {
 	if errors.Is(err, mvcc.ErrDamaged) {
 		return fmt.Errorf("%w: %w", storekit.ErrUnavailable, err)

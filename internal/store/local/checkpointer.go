@@ -58,7 +58,7 @@ func computeRetryDelay(interval, failedDuration time.Duration, checkpointBytes i
 	return rand.N(2 * max(min(checkpointRetryDelay, interval), retryRatio*failedDuration))
 }
 
-// RunCheckpointer writes checkpoints until ctx ends: one at a time, which bounds the extra disk space, and always of
+// RunCheckpointer writes the checkpoints of memory engines until ctx ends: one at a time, which bounds the extra disk space, and always of
 // the shard that holds the log back most.
 func (d *Disk) RunCheckpointer(ctx context.Context) {
 	settings := d.options.Checkpoint
@@ -109,9 +109,12 @@ func (d *Disk) estimateRound() (round roundEstimate) {
 			continue
 		}
 		statistics := data.engine.GetStatistics()
+		if data.diskEngine != nil {
+			round.space.flushBytes += statistics.ReservedDiskBytes
+			continue
+		}
 		dataBytes := max(data.history.estimateCheckpointBytes(statistics), b.pendingCheckpointBytes.Load())
 		round.space.addShard(dataBytes, info.byteCount)
-		round.space.engineBytes += statistics.ReservedDiskBytes
 		round.usage.dataBytes += dataBytes
 		round.usage.checkpointBytes += info.byteCount
 		round.duration += info.duration
@@ -129,15 +132,15 @@ func (d *Disk) estimateRound() (round roundEstimate) {
 // findDueBackend returns the loaded shard with the oldest checkpoint if that is due, and nil otherwise.
 func (d *Disk) findDueBackend(jitter float64) *Backend {
 	round := d.estimateRound()
+	settings, usage, space := d.options.Checkpoint, round.usage, round.space
+	// The margin is for the smallest log that starts a round, and as much again during the round.
+	d.reservedBytes.Store(space.getRequiredBytes() + space.flushBytes + 2*usage.dataBytes/maxWriteAmplification)
 	if round.oldest == nil {
 		return nil
 	}
-	settings, usage, space := d.options.Checkpoint, round.usage, round.space
 	isOld := time.Since(round.oldestCheckpoint.time) >= computeMaxAge(settings.Interval, round.duration, jitter)
-	// The margin is for the smallest log that starts a round, and as much again during the round.
-	d.reservedBytes.Store(space.getRequiredBytes() + space.engineBytes/spoolEngineDivisor + 2*usage.dataBytes/maxWriteAmplification)
 	space.requestedBytes = d.requestedBytes.Swap(0)
-	space.availableBytes = d.reclaimSpace(max(space.getRequiredBytes()+space.engineBytes+usage.logBytes, space.requestedBytes))
+	space.availableBytes = d.reclaimSpace(max(space.getRequiredBytes()+usage.logBytes, space.requestedBytes))
 	if usage.logBytes == 0 {
 		d.admission.isRoundRequested.Store(false)
 		return nil
@@ -179,7 +182,7 @@ func (b *Backend) writeCheckpoint(ctx context.Context) error {
 	defer b.checkpointMutex.Unlock()
 	options, admission := &b.disk.options, &b.disk.admission
 	startedAt := time.Now()
-	source, err := b.openSnapshot()
+	source, err := b.openSnapshot(0)
 	if err != nil {
 		return err
 	}
@@ -205,6 +208,8 @@ func (b *Backend) writeCheckpoint(ctx context.Context) error {
 	info := &checkpointInfo{mark: source.mark, byteCount: byteCount, time: time.Now(), duration: time.Since(startedAt)}
 	b.setCheckpoint(info)
 	options.Logger.Info("wrote checkpoint", "shard", b.shard.Shard, "generation", source.state.Generation, "bytes", byteCount, "duration", info.duration)
-	_, _, err = b.files.removeOld()
-	return err
+	if _, _, err = b.files.removeOld(); err != nil {
+		return err
+	}
+	return b.files.fs.RemoveAll(b.getSegmentDirectory())
 }

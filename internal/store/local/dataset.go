@@ -1,10 +1,12 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/mvcc"
@@ -12,13 +14,25 @@ import (
 	"github.com/bilmora/genpin/storekit"
 )
 
-const mutationGroupSize = 32
+const (
+	mutationGroupSize = 32
+	// diskGroupSize is the number of mutations whose blocks a disk engine reads at once.
+	diskGroupSize = 1024
+)
 
 // dataset is an engine and what has been applied to it, which may be ahead of what is durable.
 type dataset struct {
 	engine mvcc.Engine
 	// documents is engine if that is a document store, and nil otherwise.
 	documents *document.Store
+	// diskEngine is engine, or holds the rows of documents. It is nil for the memory engine.
+	diskEngine *mvcc.DiskEngine
+	flushes    flushSchedule
+	// group and keys are buffers of applyMutations.
+	group []storekit.Mutation
+	keys  [][]byte
+	// mutationCount is the number of mutations that were applied and are not yet in Disk.replayCost.
+	mutationCount int64
 
 	generation         uint64
 	backfillGeneration uint64
@@ -27,7 +41,11 @@ type dataset struct {
 
 func newDataset(engine mvcc.Engine) *dataset {
 	documents, _ := engine.(*document.Store)
-	return &dataset{engine: engine, documents: documents}
+	diskEngine, _ := engine.(*mvcc.DiskEngine)
+	if documents != nil {
+		diskEngine = documents.GetDiskEngine()
+	}
+	return &dataset{engine: engine, documents: documents, diskEngine: diskEngine}
 }
 
 // importChunk imports and returns the next chunk of a checkpoint of state. After the last one it finishes the import
@@ -40,13 +58,35 @@ func (d *dataset) importChunk(state *genpinv1.ReplicaState, readChunk func() ([]
 	if !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	return nil, cmp.Or(d.finishImport(state), io.EOF)
+}
+
+// importChunks imports a whole checkpoint of state.
+func (d *dataset) importChunks(ctx context.Context, state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) (err error) {
+	for err == nil && ctx.Err() == nil {
+		_, err = d.importChunk(state, readChunk)
+	}
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+func (d *dataset) finishImport(state *genpinv1.ReplicaState) error {
 	d.generation = state.Generation
 	d.backfillGeneration = state.Control.GetBackfillGeneration()
 	if err := d.engine.FinishImport(state.Floor, d.backfillGeneration); err != nil {
-		return nil, err
+		return err
 	}
-	d.history.addBytes(state.Generation, d.engine.GetStatistics().SupersededBytes)
-	return nil, io.EOF
+	d.addHistory(state.Generation, d.engine.GetStatistics().SupersededBytes)
+	return nil
+}
+
+// addHistory records superseded versions for the estimate of a checkpoint's size, which a disk engine does not need.
+func (d *dataset) addHistory(generation uint64, byteCount int64) {
+	if d.diskEngine == nil {
+		d.history.addBytes(generation, byteCount)
+	}
 }
 
 // applyBatch skips the generations of batch that were applied before.
@@ -57,7 +97,7 @@ func (d *dataset) applyBatch(batch *genpinv1.CommitBatch) error {
 	}
 	previousBytes := d.engine.GetStatistics().SupersededBytes
 	defer func() {
-		d.history.addBytes(batch.ThroughGeneration, d.engine.GetStatistics().SupersededBytes-previousBytes)
+		d.addHistory(batch.ThroughGeneration, d.engine.GetStatistics().SupersededBytes-previousBytes)
 	}()
 	for _, slice := range batch.Slices {
 		if slice.Generation <= d.generation {
@@ -94,10 +134,15 @@ func (d *dataset) applySlice(slice *genpinv1.GenerationSlice) error {
 
 // applyMutations applies the mutations in groups, whose cache misses overlap.
 func (d *dataset) applyMutations(slice *genpinv1.GenerationSlice) error {
-	group := make([]storekit.Mutation, 0, mutationGroupSize)
+	groupSize := mutationGroupSize
+	if d.diskEngine != nil {
+		groupSize = diskGroupSize
+	}
+	group := slices.Grow(d.group, groupSize)
+	d.group = group
 	err := storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
 		group = append(group, mutation)
-		if len(group) < mutationGroupSize {
+		if len(group) < groupSize {
 			return nil
 		}
 		fullGroup := group
@@ -111,17 +156,39 @@ func (d *dataset) applyMutations(slice *genpinv1.GenerationSlice) error {
 }
 
 func (d *dataset) applyGroup(generation uint64, group []storekit.Mutation) error {
-	for stage := range mvcc.PrefetchStageCount {
+	// The buffers must not keep a large batch alive.
+	defer clear(group)
+	d.mutationCount += int64(len(group))
+	if d.diskEngine != nil {
 		for index := range group {
-			d.engine.Prefetch(group[index].Key, stage)
+			d.keys = append(d.keys, group[index].Key)
 		}
+		d.diskEngine.Preload(d.keys)
+		clear(d.keys)
+		d.keys = d.keys[:0]
 	}
-	for _, mutation := range group {
-		if _, err := d.engine.Apply(generation, mutation); err != nil {
-			return err
+	for window := range slices.Chunk(group, mutationGroupSize) {
+		for stage := range mvcc.PrefetchStageCount {
+			for index := range window {
+				d.engine.Prefetch(window[index].Key, stage)
+			}
+		}
+		for _, mutation := range window {
+			if _, err := d.engine.Apply(generation, mutation); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
+}
+
+// export begins an export of state, of all keys if afterGeneration is 0. Only a disk engine takes another.
+func (d *dataset) export(state *genpinv1.ReplicaState, afterGeneration uint64) (mvcc.Exporter, error) {
+	if afterGeneration == 0 {
+		return d.engine.Export(state.Floor, state.Generation)
+	}
+	// A document store's export would leave out dropped vectors, so a key with nothing else would not replace its older versions.
+	return d.diskEngine.ExportChanges(state.Floor, state.Generation, afterGeneration)
 }
 
 // prepareSearches follows a bulk load, before its data becomes readable.

@@ -1,6 +1,9 @@
 // Package local is the built-in storage of a store host: an mvcc engine for each shard, made durable by one commit log
 // that all shards share and by a checkpoint for each.
 //
+// The checkpoint of a memory engine holds all its versions, and RunCheckpointer writes it. That of a disk engine holds a
+// manifest of its segments, and the shard writes one after each flush (flush.go). Either engine loads the other's.
+//
 // Invariants:
 //   - The committed state of a shard is its newest checkpoint plus its records from the log position in that
 //     checkpoint's name. A shard without a checkpoint is empty, whatever the log holds.
@@ -47,7 +50,7 @@ type Options struct {
 	Directory string
 	// Format1Shard is the shard that Directory held in format 1, or nil if it was created in a later format.
 	Format1Shard *genpinv1.ShardIdentity
-	// OpenEngine returns an empty engine, which may keep files in directory. The shard's previous one is closed first.
+	// OpenEngine returns an empty engine, which may keep its segments in directory. The shard's previous one is closed first.
 	OpenEngine func(directory string) (mvcc.Engine, error)
 	Checkpoint cluster.Checkpoint
 	Logger     *slog.Logger
@@ -64,6 +67,10 @@ type Disk struct {
 	// The checkpointer sets reservedBytes and clears requestedBytes. See Backend.RequestSpace.
 	reservedBytes, requestedBytes atomic.Int64
 	admission                     admission
+	// replayCost grows with each record that is committed or replayed. See maxReplayCost.
+	replayCost atomic.Int64
+	// flushPermits has an element for each flush that runs without being urgent.
+	flushPermits chan struct{}
 
 	// loadMutex serializes loads, and guards Backend.hasBeenLoaded and Backend.earlyLoad.
 	loadMutex wait.Mutex
@@ -78,6 +85,8 @@ func Open(options Options) (*Disk, error) {
 		options:  options,
 		log:      newCommitLog(options.FS, options.FS.PathJoin(options.Directory, logDirectory)),
 		backends: map[uint32]*Backend{},
+
+		flushPermits: newFlushPermits(),
 	}
 	if err := d.migrateFormat1(); err != nil {
 		return nil, fmt.Errorf("migrate %s from format 1: %w", options.Directory, err)

@@ -1,6 +1,7 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,7 +19,9 @@ import (
 )
 
 const (
-	engineDirectory = "engine"
+	segmentDirectory = "segments"
+	// pebbleDirectory was the scratch space of the pebble engine of release 1f8b8a7, whose data is in its checkpoint and log.
+	pebbleDirectory = "engine"
 	// replayCollectLimit is large because nothing else runs during a replay.
 	replayCollectLimit = 1 << 30
 	// replayQueueLength is the number of records by which the scan of the log may be ahead of a shard.
@@ -122,7 +125,7 @@ func (d *Disk) replayLog(ctx context.Context, loads map[uint32]*loadResult) erro
 		if load.checkpoint != nil && load.err == nil {
 			load.records = make(chan []byte, replayQueueLength)
 			replayed = append(replayed, load)
-			applying.Go(load.applyRecords)
+			applying.Go(func() { load.applyRecords(ctx) })
 		}
 	}
 	dispatchRecord := func(start logMark, record []byte) error {
@@ -169,12 +172,21 @@ func (d *Disk) getRecordShard(record []byte) (shard uint32, isKnown bool) {
 	return d.options.Format1Shard.GetShard(), d.options.Format1Shard != nil
 }
 
-func (l *loadResult) applyRecords() {
+func (l *loadResult) applyRecords(ctx context.Context) {
 	for record := range l.records {
 		if l.err == nil {
 			l.err = l.backend.replayRecord(record)
 		}
+		engine := l.backend.data.diskEngine
+		isMigrating := engine != nil && !l.checkpoint.isManifest
+		if l.err == nil && isMigrating && engine.GetDirtyBytes() >= maxReplayCost {
+			l.err = l.backend.flushWithoutManifest(ctx)
+		}
 	}
+}
+
+func (b *Backend) getSegmentDirectory() string {
+	return b.files.fs.PathJoin(b.files.directory, segmentDirectory)
 }
 
 func (b *Backend) resetEngine() error {
@@ -184,11 +196,15 @@ func (b *Backend) resetEngine() error {
 	if err := wal.CreateDirectory(b.files.fs, b.files.directory); err != nil {
 		return err
 	}
-	engine, err := b.disk.options.OpenEngine(b.files.fs.PathJoin(b.files.directory, engineDirectory))
+	if err := b.files.fs.RemoveAll(b.files.fs.PathJoin(b.files.directory, pebbleDirectory)); err != nil {
+		return err
+	}
+	engine, err := b.disk.options.OpenEngine(b.getSegmentDirectory())
 	if err != nil {
 		return err
 	}
 	b.data = newDataset(engine)
+	b.data.flushes.replayCost = b.disk.replayCost.Load()
 	b.setState(&genpinv1.ReplicaState{})
 	return nil
 }
@@ -204,6 +220,9 @@ func (b *Backend) setState(state *genpinv1.ReplicaState) {
 func (b *Backend) loadCheckpoint(ctx context.Context) (*checkpointInfo, error) {
 	// Until the position is known, the whole log is kept.
 	info := &checkpointInfo{time: time.Now()}
+	if err := b.Close(); err != nil || b.damage != nil {
+		return info, cmp.Or(err, b.damage)
+	}
 	if err := b.resetEngine(); err != nil {
 		return info, err
 	}
@@ -230,14 +249,21 @@ func (b *Backend) loadCheckpoint(ctx context.Context) (*checkpointInfo, error) {
 		return info, err
 	}
 	b.setState(reader.State)
-	err = b.data.setSchema(reader.State.Control)
-	for err == nil && ctx.Err() == nil {
-		_, err = b.data.importChunk(reader.State, reader.ReadChunk)
+	if err := b.data.setSchema(reader.State.Control); err != nil {
+		return info, err
 	}
-	if errors.Is(err, io.EOF) {
-		return info, nil
+	chunk, err := reader.ReadChunk()
+	info.isManifest = mvcc.IsManifest(chunk)
+	if info.isManifest {
+		return info, b.loadManifest(ctx, reader.State, chunk)
 	}
-	return info, errors.Join(err, ctx.Err())
+	if err == nil {
+		err = b.data.engine.Import(chunk)
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return info, err
+	}
+	return info, b.data.importChunks(ctx, reader.State, reader.ReadChunk)
 }
 
 func (b *Backend) replayRecord(record []byte) error {
@@ -255,6 +281,7 @@ func (b *Backend) replayRecord(record []byte) error {
 		return fmt.Errorf("%w: commit log: %w", storekit.ErrCorrupt, err)
 	}
 	b.setState(storekit.AdvanceState(b.state, batch))
+	b.addReplayCost(len(record))
 	b.data.history.raiseFloor(batch.Floor)
 	_, err = b.data.engine.Collect(batch.Floor, replayCollectLimit)
 	return err

@@ -34,7 +34,7 @@ func writeFormat1(t *testing.T, hasCheckpoint bool) *vfs.MemFS {
 		}
 		source, _, err := loadRecords(t, encodeBatch(t, newBatch(t, 1, 1, 1, nil)))
 		require.NoError(t, err)
-		snapshot, err := source.openSnapshot()
+		snapshot, err := source.openSnapshot(0)
 		require.NoError(t, err)
 		_, err = checkpointFiles{fs, "/host/data"}.writeFile(log.GetEndPosition(), func(output io.Writer) error {
 			return checkpoint.Write(t.Context(), output, format1Shard, snapshot, nil)

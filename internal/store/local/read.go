@@ -20,14 +20,18 @@ var scratchPool = sync.Pool{New: func() any { return new(readScratch) }}
 
 // Lookup implements storekit.Backend.
 func (b *Backend) Lookup(_ context.Context, lookups []storekit.Lookup, results *storekit.Results) error {
-	data := b.readable.Load()
-	if data == nil {
+	return b.LookupWith(b.GetEngine(), lookups, results)
+}
+
+// LookupWith is Lookup through engine, a result of GetReader.
+func (*Backend) LookupWith(engine mvcc.Reader, lookups []storekit.Lookup, results *storekit.Results) error {
+	if engine == nil {
 		return errNotLoaded
 	}
 	scratch := scratchPool.Get().(*readScratch)
 	defer scratchPool.Put(scratch)
 	for index := range lookups {
-		if err := scratch.readRows(data.engine, &lookups[index], results); err != nil {
+		if err := scratch.readRows(engine, &lookups[index], results); err != nil {
 			return err
 		}
 	}

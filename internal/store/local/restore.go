@@ -10,7 +10,7 @@ import (
 	"github.com/bilmora/genpin/internal/checkpoint"
 )
 
-// Restore implements storekit.Backend. It imports each chunk and writes it to the new checkpoint in one pass.
+// Restore implements storekit.Backend. It imports each chunk and writes it to the new checkpoint or segments in one pass.
 func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) error {
 	defer b.restoredBytes.Store(0)
 	if err := b.restoreData(ctx, state, readChunk); err != nil {
@@ -33,6 +33,12 @@ func (b *Backend) restoreData(ctx context.Context, state *genpinv1.ReplicaState,
 		return err
 	}
 	if err := b.data.setSchema(state.Control); err != nil {
+		return err
+	}
+	if b.data.diskEngine != nil {
+		return b.restoreSegments(ctx, state, readChunk)
+	}
+	if err := b.files.fs.RemoveAll(b.getSegmentDirectory()); err != nil {
 		return err
 	}
 	source := &restoredSnapshot{state: state, readChunk: func() ([]byte, error) {
@@ -58,6 +64,16 @@ func (b *Backend) restoreData(ctx context.Context, state *genpinv1.ReplicaState,
 	b.setState(state)
 	b.setCheckpoint(&checkpointInfo{mark: mark, byteCount: byteCount, time: time.Now()})
 	return nil
+}
+
+// restoreSegments is the rest of restoreData for a disk engine.
+func (b *Backend) restoreSegments(ctx context.Context, state *genpinv1.ReplicaState, readChunk func() ([]byte, error)) error {
+	if err := b.data.importChunks(ctx, state, readChunk); err != nil {
+		return err
+	}
+	b.setState(state)
+	b.data.flushes.replayCost = b.disk.replayCost.Load()
+	return b.writeManifest(b.data.diskEngine.Freeze(), b.buildLoadOptions(ctx), state, b.disk.log.getEnd())
 }
 
 // restoredSnapshot is a storekit.Snapshot of the chunks that readChunk returns before io.EOF.

@@ -12,9 +12,6 @@ const (
 	maxLogExcess = 0.05
 	// maxWriteAmplification bounds the ratio of the data to the log at which a lack of space starts a round.
 	maxWriteAmplification = 64
-	// A spool file leaves 1/spoolEngineDivisor of engineBytes free, which the documented disk size has beside the largest tables.
-	// To wait for all of that upper estimate would keep the snapshot open, and the tables would grow with its history.
-	spoolEngineDivisor = 4
 )
 
 // roundSpace estimates the disk space of a round, which is one checkpoint of each shard. The log is truncated only at the
@@ -25,8 +22,8 @@ type roundSpace struct {
 	// A checkpoint coexists with its successor, which takes between minOverlapBytes and maxOverlapBytes more. They differ
 	// if a checkpoint exceeds its shard's data, either because the data has shrunk or by the overhead of its encoding.
 	minOverlapBytes, maxOverlapBytes int64
-	// engineBytes is the sum of the shards' mvcc.Statistics.ReservedDiskBytes.
-	engineBytes    int64
+	// flushBytes is the sum of the disk engines' mvcc.Statistics.ReservedDiskBytes. Those are in no round.
+	flushBytes     int64
 	availableBytes int64
 	// isRequested is set if a commit waits for the round.
 	isRequested bool
@@ -58,7 +55,6 @@ func (s *roundSpace) isRoundDue(usage diskUsage, jitter float64) bool {
 		return true
 	}
 	spareBytes := s.availableBytes - s.getRequiredBytes()
-	spareBytes = max(spareBytes-s.engineBytes, min(spareBytes, s.engineBytes/(2*logEngineDivisor)))
 	if missingBytes := s.requestedBytes - s.availableBytes; missingBytes > 0 && missingBytes <= usage.logBytes {
 		spareBytes = 0
 	}

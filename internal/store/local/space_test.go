@@ -122,18 +122,3 @@ func TestRequestForSpaceStartsARoundThatFreesIt(t *testing.T) {
 		require.Nil(t, d.findDueBackend(1), "a request that is not repeated expires")
 	}
 }
-
-func TestPebbleReserveLeavesSpaceForALogOnTheDocumentedDisk(t *testing.T) {
-	const dataBytes, tableBytes = 50 << 20, 90 << 20
-	for logBytes, expected := range map[int64]struct{ isDue, isAdmitted bool }{
-		dataBytes / 5: {false, true},
-		dataBytes / 3: {true, true},
-		dataBytes:     {true, false},
-	} {
-		usage := diskUsage{dataBytes, dataBytes, logBytes}
-		space := roundSpace{engineBytes: 2 * dataBytes, availableBytes: 5*dataBytes - dataBytes - tableBytes - logBytes}
-		space.addShard(dataBytes, dataBytes)
-		require.Equal(t, expected.isDue, space.isRoundDue(usage, 1), "logBytes is %d", logBytes)
-		require.Equal(t, expected.isAdmitted, space.getAdmissionBytes(usage) <= space.availableBytes, "logBytes is %d", logBytes)
-	}
-}

@@ -85,6 +85,9 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 		s.backupGeneration.Store(0)
 		s.backupFailureCount.Store(0)
 		schedule.inheritedTime = time.Time{}
+		if s.GetDirective(current.HistoryId) != nil && current.Generation > 0 {
+			s.rememberChanges(nil, 0)
+		}
 		return
 	}
 	interval := computeBackupInterval(hostBytes, s.node.Config.Checkpoint.Interval)
@@ -157,6 +160,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	if err != nil {
 		return err
 	}
+	s.rememberChanges(backups, current.Generation)
 	if !isDue {
 		age, err := s.estimateBackupAge(current, history, backups)
 		s.backupSchedule.inheritedTime = time.Now().Add(-age)
@@ -174,12 +178,13 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	startedAt := time.Now()
-	snapshot, err := s.openSpoolingSnapshot(current, expireOnSpoolFailure)
+	snapshot, parent, err := s.openBackupSnapshot(current, repository, backups)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	err = repository.WriteBackup(backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend), snapshot.state.Generation, previous, func(output io.Writer) error {
+	uploadContext := backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend)
+	err = repository.WriteIncrement(uploadContext, snapshot.state.Generation, parent, previous, func(output io.Writer) error {
 		defer snapshot.finishReading()
 		s.node.Faults.Reach(FailpointBackupUpload)
 		return checkpoint.Write(snapshot.ctx, output, s.Identity, snapshot, &checkpoint.Pacer{})
@@ -188,10 +193,12 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return cmp.Or(context.Cause(snapshot.ctx), err)
 	}
 	s.environment.Backups.WithLabelValues("success").Inc()
-	s.logger.Info("wrote backup", "generation", snapshot.state.Generation, "duration", time.Since(startedAt))
+	s.logger.Info("wrote backup", "generation", snapshot.state.Generation, "parent_generation", parent.Generation,
+		"duration", time.Since(startedAt))
 	if backups, err = s.listBackups(snapshot.ctx, repository); err != nil {
 		return err
 	}
+	s.rememberChanges(backups, snapshot.state.Generation)
 	if err := repository.AbortOldUploads(snapshot.ctx, backups); err != nil {
 		s.logger.Warn("cannot remove abandoned uploads", "error", err)
 	}

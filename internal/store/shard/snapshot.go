@@ -69,8 +69,14 @@ func (s *Shard) openSnapshot(current *View) (*expiringSnapshot, error) {
 }
 
 func (s *Shard) openSnapshotWithin(lifetime context.Context) (*expiringSnapshot, error) {
+	return s.openSnapshotWith(lifetime, s.Backend.OpenSnapshot)
+}
+
+func (s *Shard) openSnapshotWith(
+	lifetime context.Context, open func(context.Context) (storekit.Snapshot, error),
+) (*expiringSnapshot, error) {
 	ctx, timer := startProgressTimer(lifetime, storageTimeout)
-	inner, err := s.Backend.OpenSnapshot(ctx)
+	inner, err := open(ctx)
 	if err != nil {
 		timer.close()
 		return nil, err

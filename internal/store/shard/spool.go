@@ -25,7 +25,7 @@ const (
 	spoolPollInterval = 100 * time.Millisecond
 	// A growth of less than 1/minGrowthDivisor of a shard's stored bytes fits the margin of the documented disk size.
 	minGrowthDivisor = 64
-	// A stored byte takes up to growthSpaceFactor bytes of disk, in checkpoints and Pebble's tables.
+	// A stored byte takes up to growthSpaceFactor bytes of disk, in checkpoints and segments.
 	growthSpaceFactor = 5
 )
 
@@ -85,11 +85,15 @@ func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (
 	if err != nil {
 		return nil, err
 	}
+	return s.startSpooling(inner, policy), nil
+}
+
+func (s *Shard) startSpooling(inner *expiringSnapshot, policy spoolFailurePolicy) *spoolingSnapshot {
 	statistics := s.Backend.GetStatistics()
-	thresholdBytes := (statistics.HistoryBytes + uint64(s.node.Config.GetStore(s.node.Spec.Store).HistoryBudget)) / 2
+	thresholdBytes := (statistics.HistoryBytes + uint64(s.node.Config.GetStore(s.node.Spec.Store).GetHistoryBudget())) / 2
 	snapshot := &spoolingSnapshot{expiringSnapshot: inner, unreadBytes: statistics.LiveBytes + statistics.HistoryBytes}
 	if !s.snapshotsDelayCollection() {
-		return snapshot, nil
+		return snapshot
 	}
 	snapshot.monitor.Go(func() {
 		defer snapshot.closeSpoolFileAtExpiry()
@@ -119,13 +123,13 @@ func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (
 			return
 		}
 	})
-	return snapshot, nil
+	return snapshot
 }
 
 // computeStoredBytes returns the size of the versions that take disk space. An open snapshot lets it grow: checkpoints contain
-// the uncollected tombstones, which LiveBytes includes, and Pebble's tables contain all uncollected versions.
+// the uncollected tombstones, which LiveBytes includes, and a disk engine's segments contain all uncollected versions.
 func (s *Shard) computeStoredBytes(statistics storekit.Statistics) uint64 {
-	if s.node.Config.GetStore(s.node.Spec.Store).Engine == cluster.EnginePebble {
+	if s.node.Config.GetStore(s.node.Spec.Store).Engine == cluster.EngineDisk {
 		return statistics.LiveBytes + statistics.HistoryBytes
 	}
 	return statistics.LiveBytes

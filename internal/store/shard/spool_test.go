@@ -294,11 +294,11 @@ func TestSnapshotIsSpooledBeforeItsGarbageFillsTheDisk(t *testing.T) {
 		isSpooled                                bool
 	}{
 		"history in memory":          {cluster.EngineMemory, 0, 10, 20, false},
-		"history in tables":          {cluster.EnginePebble, 0, 10, 20, true},
-		"history on a large disk":    {cluster.EnginePebble, 0, 10, 1000, false},
+		"history in segments":        {cluster.EngineDisk, 0, 10, 20, true},
+		"history on a large disk":    {cluster.EngineDisk, 0, 10, 1000, false},
 		"tombstones":                 {cluster.EngineMemory, 10, 0, 20, true},
 		"tombstones on a large disk": {cluster.EngineMemory, 10, 0, 1000, false},
-		"no growth on a small disk":  {cluster.EnginePebble, 0, 0, 20, false},
+		"no growth on a small disk":  {cluster.EngineDisk, 0, 0, 20, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -83,7 +83,7 @@ func newLocalCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&local.Binary, "binary", "", "the genpin executable (default: build it)")
 	flags.StringVar(&local.PreviousBinary, "previous-binary", "", "start with this release and upgrade under load; needs --shards-per-host 1")
-	flags.StringVar((*string)(&local.Engine), "engine", string(cluster.EngineMemory), "memory or pebble")
+	flags.StringVar((*string)(&local.Engine), "engine", string(cluster.EngineMemory), "memory or disk")
 	flags.BoolVar(&local.IsInitialLoad, "initial-load", false, "start the cluster closed, and open it under load")
 	flags.Int64Var((*int64)(&local.HistoryBudget), "history-budget", 0, "bytes of history in a replica; a small budget makes replicas pause (default: the cluster's)")
 	flags.IntVar(&shardCount, "shard-count", 6, "number of shards of each store")

@@ -1,0 +1,16 @@
+# More data than the caches hold, on the disk engine, with one node of each role. The engine bypasses the page cache.
+extends: local
+customer_count: 8000000
+dimension: 384
+owner_count: 500000
+own_documents_per_customer: 2
+shape:
+  outbox_node_count: 1
+  coordinator_count: 1
+  gateway_count: 1
+  replica_count: 1
+cluster_settings:
+  stores:
+    feature: {engine: disk, cache_size: 512MiB}
+    graph: {engine: disk, cache_size: 256MiB}
+    document: {engine: disk, cache_size: 256MiB}

@@ -1,0 +1,144 @@
+package mvcc
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+)
+
+const (
+	// Compaction keeps the garbage below 1/maxGarbageDivisor of the data segments. See journal/disk-engine.md.
+	maxGarbageDivisor = 5
+	// A compaction moves at least 1/minMovedDivisor of the data or a whole segment, so that segments do not keep shrinking.
+	minMovedDivisor = 32
+	// A segment is small below 1/smallSegmentDivisor of a full one. They are merged once there are more than maxSmallCount.
+	smallSegmentDivisor = 8
+	maxSmallCount       = 16
+	// maxWideTombstones bounds the collected tombstones in one segment that the scans of wide keys have to pass.
+	maxWideTombstones = 1024
+)
+
+// compactionPolicy selects the segments to compact. It is a pure function of their counters.
+type compactionPolicy struct {
+	segmentBytes                              int64
+	collectedTombstones, rememberedGeneration uint64
+}
+
+func (e *DiskEngine) getCompactionPolicy() compactionPolicy {
+	return compactionPolicy{int64(e.segmentBytes), e.collectedTombstones.Load(), e.rememberedGeneration.Load()}
+}
+
+// getGarbageBytes returns about what compacting s would free.
+func (p compactionPolicy) getGarbageBytes(s *segment) int64 {
+	garbageBytes := s.garbageBytes
+	if s.tombstoneGeneration <= min(p.collectedTombstones, p.rememberedGeneration) {
+		garbageBytes += s.tombstoneBytes
+	}
+	return min(garbageBytes, s.footerOffset)
+}
+
+func (p compactionPolicy) getGarbageShare(s *segment) float64 {
+	return float64(p.getGarbageBytes(s)) / float64(s.byteCount)
+}
+
+// selectVictims returns the data segments to compact, which have about maxMovedBytes that are not garbage at most.
+func (p compactionPolicy) selectVictims(segments map[uint32]*segment, maxMovedBytes int64) (victims []*segment) {
+	var candidates []*segment
+	var totalBytes, garbageBytes int64
+	smallCount := 0
+	isSmall := func(s *segment) bool { return s.byteCount < p.segmentBytes/smallSegmentDivisor }
+	for _, s := range segments {
+		if s.isHistory {
+			continue
+		}
+		candidates = append(candidates, s)
+		totalBytes += s.byteCount
+		garbageBytes += p.getGarbageBytes(s)
+		if isSmall(s) {
+			smallCount++
+		}
+	}
+	slices.SortFunc(candidates, func(a, b *segment) int {
+		return cmp.Or(cmp.Compare(p.getGarbageShare(b), p.getGarbageShare(a)), cmp.Compare(a.number, b.number))
+	})
+	minMovedBytes := int64(0)
+	if garbageBytes > totalBytes/maxGarbageDivisor {
+		minMovedBytes = min(totalBytes/minMovedDivisor, p.segmentBytes)
+	}
+	var movedBytes int64
+	for _, s := range candidates {
+		freedBytes := p.getGarbageBytes(s)
+		hasExcess := garbageBytes > totalBytes/maxGarbageDivisor
+		fillsSegment := movedBytes < minMovedBytes && freedBytes > s.byteCount/maxGarbageDivisor
+		slowsScans := s.wideTombstoneCount > maxWideTombstones && s.tombstoneGeneration <= p.collectedTombstones
+		isMerged := smallCount > maxSmallCount && isSmall(s)
+		if movedBytes < maxMovedBytes && (hasExcess || fillsSegment || slowsScans || isMerged) {
+			victims = append(victims, s)
+			movedBytes += s.byteCount - freedBytes
+			totalBytes -= freedBytes
+			garbageBytes -= freedBytes
+		}
+	}
+	return victims
+}
+
+// moveBlocks rewrites every bucket that has a block in one of victims, after which nothing refers to those.
+func (r *rewriter) moveBlocks(victims []*segment) (err error) {
+	e := r.engine
+	r.victims = map[uint32]*segment{}
+	for _, victim := range victims {
+		r.victims[victim.number] = victim
+	}
+	oldestNumber := uint32(math.MaxUint32)
+	for number, s := range e.view.Load().segments {
+		if !s.isHistory && r.victims[number] == nil {
+			oldestNumber = min(oldestNumber, number)
+		}
+	}
+	var changes []bucketChanges
+	var items []footerItem
+	wideBuckets := map[uint64]bool{}
+	for _, victim := range victims {
+		r.session.Reset()
+		if items, err = r.session.readFooter(e, victim, items); err != nil {
+			return err
+		}
+		for index, item := range items {
+			e.index.Prefetch(items[min(index+prefetchCount, len(items)-1)].bucket)
+			switch root := location(e.index.Get(item.bucket)); {
+			case root == 0 && item.kind == removalItem && item.lastRootSegment >= oldestNumber:
+				err = r.copyRemoval(item)
+			case root == 0:
+			case root == item.location:
+				changes = append(changes, bucketChanges{bucket: item.bucket})
+			case item.kind == childItem && r.victims[root.getSegmentNumber()] == nil:
+				wideBuckets[item.bucket] = true
+			}
+			if err == nil && index%maxWindowCount == 0 {
+				err = r.pause()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	for _, bucket := range slices.Sorted(maps.Keys(wideBuckets)) {
+		isAffected, err := r.hasVictim(location(e.index.Get(bucket)), math.MaxInt)
+		if err != nil {
+			return err
+		}
+		if isAffected {
+			changes = append(changes, bucketChanges{bucket: bucket})
+		}
+	}
+	return r.rewriteAll(changes)
+}
+
+// copyRemoval keeps a removal for as long as an older segment may have a root of its bucket.
+func (r *rewriter) copyRemoval(item footerItem) error {
+	if err := r.makeRoom(&r.data); err != nil {
+		return err
+	}
+	return r.data.addRemoval(item.bucket, item.lastRootSegment)
+}

@@ -1,0 +1,289 @@
+package mvcc
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/bilmora/genpin/internal/blockio"
+	"github.com/bilmora/genpin/internal/wal"
+)
+
+const (
+	segmentSuffix = ".segment"
+	// writeBytes is the size of one write, which a read from the same disk may have to wait behind.
+	writeBytes = 256 << 10
+	// A block's key in the cache is its segment's cacheID, and its offset in cacheOffsetBits. A footer's offset can
+	// exceed those of a location.
+	cacheOffsetBits = offsetBits + 3
+)
+
+// lastCacheID is the segment.cacheID that was given out last.
+var lastCacheID atomic.Uint64
+
+// segment is one file of a disk engine.
+type segment struct {
+	number uint32
+	// cacheID is unique in the process.
+	cacheID uint64
+	file    vfs.File
+	// referenceCount counts the view and the reads in progress. The file is closed when it reaches 0.
+	referenceCount atomic.Int32
+
+	isHistory bool
+	// byteCount is the size of the file, and footerOffset the start of its last block.
+	byteCount    int64
+	footerOffset int64
+	// generation is the newest one of its entries. For a history segment it is the one at which all have expired.
+	generation uint64
+	// tombstoneBytes is the size of its tombstones, the newest of which has tombstoneGeneration. wideTombstoneCount
+	// counts those outside roots that were not yet collected when they were written.
+	tombstoneGeneration                uint64
+	tombstoneBytes, wideTombstoneCount int64
+
+	// garbageBytes is the size of the blocks that were replaced. It is the only field that changes once the segment is in a view.
+	garbageBytes int64
+}
+
+func (e *DiskEngine) getSegmentPath(number uint32) string {
+	return e.fs.PathJoin(e.directory, fmt.Sprintf("%08x%s", number, segmentSuffix))
+}
+
+// attachFile makes s the owner of file, with one reference.
+func (s *segment) attachFile(file vfs.File) {
+	blockio.BypassPageCache(file)
+	s.file = file
+	s.cacheID = lastCacheID.Add(1)
+	s.referenceCount.Store(1)
+}
+
+func (s *segment) getCacheKey(offset int) uint64 { return s.cacheID<<cacheOffsetBits | uint64(offset) }
+
+// acquire reports whether the file is open, and if so keeps it open until release.
+func (s *segment) acquire() bool {
+	for count := s.referenceCount.Load(); count > 0; count = s.referenceCount.Load() {
+		if s.referenceCount.CompareAndSwap(count, count+1) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *segment) release() {
+	if s.referenceCount.Add(-1) == 0 {
+		_ = s.file.Close() // Its contents are synced or abandoned.
+	}
+}
+
+// A footer is a version byte and a sequence of items. An item is a uvarint, with its kind in the lowest two bits and its
+// argument above, and then its bucket unless it is of historyItem.
+type itemKind uint64
+
+const (
+	footerVersion = 1
+	itemKindBits  = 2
+	// footerItemBytes is the usual size of an item.
+	footerItemBytes = bucketHashBytes + 2
+)
+
+const (
+	// The first three kinds describe the segment's next block. Their argument is its size.
+	rootItem itemKind = iota
+	childItem
+	historyItem
+	// removalItem says that the bucket is empty. Its argument is the newest segment that may have a root of the bucket.
+	removalItem
+)
+
+// footerItem is a decoded item.
+type footerItem struct {
+	kind   itemKind
+	bucket uint64
+	// location is set for a block, and lastRootSegment for a removalItem.
+	location        location
+	lastRootSegment uint32
+}
+
+func appendFooterItem(footer []byte, kind itemKind, bucket uint64, argument int) []byte {
+	footer = binary.AppendUvarint(footer, uint64(argument)<<itemKindBits|uint64(kind))
+	if kind == historyItem {
+		return footer
+	}
+	return binary.LittleEndian.AppendUint64(footer, bucket)[:len(footer)+bucketHashBytes]
+}
+
+// appendFooterItems appends the items of the footer of segmentNumber to items.
+func appendFooterItems(items []footerItem, footer []byte, segmentNumber uint32) []footerItem {
+	offset := 0
+	for rest := footer[1:]; len(rest) > 0; {
+		header, width := binary.Uvarint(rest)
+		rest = rest[width:]
+		item := footerItem{kind: itemKind(header & (1<<itemKindBits - 1))}
+		if item.kind != historyItem {
+			item.bucket = uint64(binary.LittleEndian.Uint32(rest)) | uint64(binary.LittleEndian.Uint16(rest[4:]))<<32
+			rest = rest[bucketHashBytes:]
+		}
+		if argument := int(header >> itemKindBits); item.kind == removalItem {
+			item.lastRootSegment = uint32(argument)
+		} else {
+			item.location = newLocation(segmentNumber, offset, argument)
+			offset += argument
+		}
+		items = append(items, item)
+	}
+	return items
+}
+
+// segmentWriter writes one segment after another. Its segment is nil between two.
+type segmentWriter struct {
+	engine *DiskEngine
+	// retry calls write, which is idempotent, until it succeeds or must be given up.
+	retry     func(write func() error) error
+	isHistory bool
+
+	segment *segment
+	// buffer is aligned, and holds the bytes from segment.byteCount on.
+	buffer []byte
+	footer []byte
+}
+
+func (w *segmentWriter) getOffset() int { return int(w.segment.byteCount) + len(w.buffer) }
+
+func (w *segmentWriter) isFull() bool {
+	return w.segment != nil && w.getOffset()+len(w.footer) >= w.engine.segmentBytes
+}
+
+// ensureSegment begins a segment unless there is one.
+func (w *segmentWriter) ensureSegment() error {
+	if w.segment != nil {
+		return nil
+	}
+	e := w.engine
+	if e.lastSegmentNumber == maxSegmentNumber {
+		return e.recordDamage(maxSegmentNumber, "no further segment number is left")
+	}
+	e.lastSegmentNumber++
+	if w.buffer == nil {
+		w.buffer = blockio.AllocateBuffer(min(writeBytes, blockio.AlignUp(e.segmentBytes)))[:0]
+	}
+	w.footer = append(w.footer[:0], footerVersion)
+	return w.retry(func() error {
+		file, err := e.fs.Create(e.getSegmentPath(e.lastSegmentNumber), vfs.WriteCategoryUnspecified)
+		if err == nil {
+			w.segment = &segment{number: e.lastSegmentNumber, isHistory: w.isHistory}
+			w.segment.attachFile(file)
+		}
+		return err
+	})
+}
+
+// addBlock appends a block to the segment, which must not be full.
+func (w *segmentWriter) addBlock(kind itemKind, bucket uint64, payload []byte) (location, error) {
+	if err := w.ensureSegment(); err != nil {
+		return 0, err
+	}
+	size := getBlockSize(len(payload))
+	added := newLocation(w.segment.number, w.getOffset(), size)
+	w.footer = appendFooterItem(w.footer, kind, bucket, size)
+	return added, w.writeBlock(payload)
+}
+
+// addRemoval appends a removalItem to the footer.
+func (w *segmentWriter) addRemoval(bucket uint64, lastRootSegment uint32) error {
+	err := w.ensureSegment()
+	w.footer = appendFooterItem(w.footer, removalItem, bucket, int(lastRootSegment))
+	return err
+}
+
+func (w *segmentWriter) writeBlock(payload []byte) error {
+	header := make([]byte, 0, checksumBytes+binary.MaxVarintLen32)
+	header = binary.LittleEndian.AppendUint32(header, computeChecksum(w.engine.seed, w.segment.number, w.getOffset(), payload))
+	if err := w.writeBytes(binary.AppendUvarint(header, uint64(len(payload)))); err != nil {
+		return err
+	}
+	return w.writeBytes(payload)
+}
+
+func (w *segmentWriter) writeBytes(data []byte) error {
+	for len(data) > 0 {
+		count := min(len(data), cap(w.buffer)-len(w.buffer))
+		w.buffer = append(w.buffer, data[:count]...)
+		data = data[count:]
+		if len(w.buffer) == cap(w.buffer) {
+			if err := w.writeBuffer(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// writeBuffer pads the buffer with zeros to the alignment.
+func (w *segmentWriter) writeBuffer() error {
+	padded := w.buffer[:blockio.AlignUp(len(w.buffer))]
+	clear(padded[len(w.buffer):])
+	err := w.retry(func() error {
+		_, err := w.segment.file.WriteAt(padded, w.segment.byteCount)
+		return err
+	})
+	w.segment.byteCount += int64(len(padded))
+	w.buffer = w.buffer[:0]
+	return err
+}
+
+// finishSegment makes the contents of the segment durable, if there is one, and adds it to the view.
+func (w *segmentWriter) finishSegment() error {
+	finished := w.segment
+	if finished == nil {
+		return nil
+	}
+	finished.footerOffset = int64(w.getOffset())
+	if err := w.writeBlock(w.footer); err != nil {
+		return err
+	}
+	if err := w.writeBuffer(); err != nil {
+		return err
+	}
+	// A failed fsync is never repeated, because the kernel may have dropped the data.
+	if err := finished.file.Sync(); err != nil {
+		return err
+	}
+	w.engine.changeView(func(next *diskView) { next.segments[finished.number] = finished })
+	w.segment = nil
+	return nil
+}
+
+// abandonSegment closes an unfinished segment. The next load removes its file.
+func (w *segmentWriter) abandonSegment() {
+	if w.segment != nil {
+		w.segment.release()
+		w.segment = nil
+	}
+}
+
+// removeUnlistedFiles creates the directory, and removes every file in it but the segments of the view.
+func (e *DiskEngine) removeUnlistedFiles() error {
+	if err := wal.CreateDirectory(e.fs, e.directory); err != nil {
+		return err
+	}
+	names, err := e.fs.List(e.directory)
+	if err != nil {
+		return err
+	}
+	var listedPaths []string
+	for number := range e.view.Load().segments {
+		listedPaths = append(listedPaths, e.getSegmentPath(number))
+	}
+	slices.Sort(listedPaths)
+	for _, name := range names {
+		path := e.fs.PathJoin(e.directory, name)
+		if _, isListed := slices.BinarySearch(listedPaths, path); !isListed {
+			err = errors.Join(err, e.fs.RemoveAll(path))
+		}
+	}
+	return err
+}

@@ -1,0 +1,254 @@
+package mvcc
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+	"syscall"
+
+	"github.com/bilmora/genpin/internal/blockio"
+)
+
+const (
+	// A session ignores prefetches beyond maxPendingBytes, and forgets its blocks once they exceed maxLoadedBytes.
+	maxPendingBytes = 4 << 20
+	maxLoadedBytes  = 4 * maxPendingBytes
+	// Blocks at most maxGapBytes apart are read together, up to maxReadBytes.
+	maxGapBytes  = 8 << 10
+	maxReadBytes = 256 << 10
+	// maxRetainedSessionBytes keeps the buffers of an unusually large read from being reused.
+	maxRetainedSessionBytes = 1 << 20
+)
+
+var (
+	// ErrNotCached reports that a read of a non-blocking DiskSession needs the disk.
+	ErrNotCached = errors.New("mvcc: a block is not cached")
+	// errStale reports that a segment or a memtable has left the view during a read.
+	errStale = errors.New("mvcc: the view has changed")
+)
+
+// DiskSession is the state of one goroutine's reads from the disk engines of one DiskPool. It collects the blocks that
+// Prefetch finds missing, and reads them all at once when the first is needed. The zero value is ready to use.
+type DiskSession struct {
+	// IsNonBlocking makes a read return ErrNotCached instead of waiting for the disk. The block is prefetched.
+	IsNonBlocking bool
+	// skipsCache keeps the blocks that are read out of the cache.
+	skipsCache bool
+
+	pending      []blockRead
+	pendingBytes int
+	// loaded has the payloads that were read since the last Reset, by cache key. They lie in buffers of loadedBytes.
+	loaded      map[uint64][]byte
+	loadedBytes int
+	// buffer is aligned. Its length is what the loaded blocks use of it.
+	buffer   []byte
+	requests []blockio.Request
+	readers  []sessionReader
+
+	readScratch
+}
+
+// blockRead is a block that is to be read.
+type blockRead struct {
+	engine          *DiskEngine
+	segment         *segment
+	offset, maxSize int
+	// requestIndex is the index of its read in DiskSession.requests.
+	requestIndex int
+}
+
+func (r *blockRead) getCacheKey() uint64 { return r.segment.getCacheKey(r.offset) }
+
+var sessionPool = sync.Pool{New: func() any { return new(DiskSession) }}
+
+func (s *DiskSession) releaseToPool() {
+	s.Reset()
+	sessionPool.Put(s)
+}
+
+// Reset forgets the blocks and the readers of the session.
+func (s *DiskSession) Reset() {
+	s.clearPending()
+	s.forgetLoaded()
+	clear(s.readers)
+	s.readers = s.readers[:0]
+	if s.getScratchBytes() > maxRetainedSessionBytes {
+		s.readScratch = readScratch{}
+	}
+}
+
+func (s *DiskSession) clearPending() {
+	clear(s.pending)
+	s.pending = s.pending[:0]
+	s.pendingBytes = 0
+}
+
+func (s *DiskSession) forgetLoaded() {
+	if s.loadedBytes == 0 {
+		return
+	}
+	clear(s.loaded)
+	s.loadedBytes = 0
+	s.buffer = s.buffer[:0]
+	if cap(s.buffer) > maxLoadedBytes {
+		s.buffer = nil
+	}
+}
+
+// hasRoom reports whether a further prefetch would be queued.
+func (s *DiskSession) hasRoom() bool { return s.pendingBytes < maxPendingBytes }
+
+func (s *DiskSession) addPending(read blockRead) {
+	s.pending = append(s.pending, read)
+	s.pendingBytes += max(read.maxSize, blockio.Alignment/4)
+}
+
+// describeBlock returns how to read the block at target. Its segment is nil if that is not in the view.
+func (e *DiskEngine) describeBlock(target location) blockRead {
+	read := blockRead{engine: e, offset: target.getOffset(), maxSize: target.getMaxSize()}
+	if view := e.view.Load(); view != nil {
+		read.segment = view.segments[target.getSegmentNumber()]
+	}
+	return read
+}
+
+func (e *DiskEngine) describeFooter(s *segment) blockRead {
+	return blockRead{engine: e, segment: s, offset: int(s.footerOffset), maxSize: int(s.byteCount - s.footerOffset)}
+}
+
+// prefetchBlock queues read unless its block is at hand, and reports whether it is.
+func (s *DiskSession) prefetchBlock(read blockRead) (isAtHand bool) {
+	if read.segment == nil {
+		return false
+	}
+	if key := read.getCacheKey(); read.engine.pool.cache.Prefetch(key) || s.loaded[key] != nil {
+		return true
+	}
+	if s.hasRoom() {
+		s.addPending(read)
+	}
+	return false
+}
+
+// appendBlock appends the payload of a block to buffer.
+func (s *DiskSession) appendBlock(buffer []byte, read blockRead) ([]byte, error) {
+	if read.segment == nil {
+		return buffer, errStale
+	}
+	key := read.getCacheKey()
+	if payload := s.loaded[key]; payload != nil {
+		return append(buffer, payload...), nil
+	}
+	buffer, isCached := read.engine.pool.cache.AppendBlock(buffer, key)
+	if isCached {
+		return buffer, nil
+	}
+	if s.IsNonBlocking {
+		s.prefetchBlock(read)
+		return buffer, ErrNotCached
+	}
+	s.addPending(read)
+	err := s.loadPending()
+	if payload := s.loaded[key]; payload != nil {
+		return append(buffer, payload...), nil
+	}
+	_, engineErr := read.engine.getView()
+	return buffer, cmp.Or(engineErr, err, errStale)
+}
+
+// loadPending reads the pending blocks. It leaves out those whose segment is gone, and records damage in their engine.
+// It returns any other error.
+func (s *DiskSession) loadPending() (err error) {
+	defer s.clearPending()
+	slices.SortFunc(s.pending, func(a, b blockRead) int { return cmp.Compare(a.getCacheKey(), b.getCacheKey()) })
+	s.pending = slices.CompactFunc(s.pending, func(a, b blockRead) bool { return a.getCacheKey() == b.getCacheKey() })
+	s.pending = slices.DeleteFunc(s.pending, func(read blockRead) bool { return !read.segment.acquire() })
+	if len(s.pending) == 0 {
+		return nil
+	}
+	if s.loadedBytes > maxLoadedBytes {
+		s.forgetLoaded()
+	}
+	if s.loaded == nil {
+		s.loaded = map[uint64][]byte{}
+	}
+	s.planRequests()
+	s.pending[0].engine.pool.reader.ReadAll(s.requests)
+	for index := range s.pending {
+		read := &s.pending[index]
+		err = cmp.Or(s.acceptBlock(read, &s.requests[read.requestIndex]), err)
+		read.segment.release()
+	}
+	clear(s.requests)
+	return err
+}
+
+// planRequests sets requests to aligned reads that cover the pending blocks, which must be sorted.
+func (s *DiskSession) planRequests() {
+	s.requests = s.requests[:0]
+	for reads := s.pending; len(reads) > 0; {
+		source := reads[0].segment
+		start := reads[0].offset &^ (blockio.Alignment - 1)
+		end := start
+		for len(reads) > 0 {
+			read := &reads[0]
+			isNear := read.segment == source && read.offset <= end+maxGapBytes
+			if !isNear || end-start >= maxReadBytes {
+				break
+			}
+			end = max(end, min(blockio.AlignUp(read.offset+read.maxSize), int(source.byteCount)))
+			read.requestIndex = len(s.requests)
+			reads = reads[1:]
+		}
+		s.requests = append(s.requests, blockio.Request{File: source.file, Offset: int64(start), Buffer: s.allocate(end - start)})
+	}
+}
+
+// allocate returns aligned memory that is valid until forgetLoaded.
+func (s *DiskSession) allocate(length int) []byte {
+	if len(s.buffer)+length > cap(s.buffer) {
+		s.buffer = blockio.AllocateBuffer(max(length, min(2*cap(s.buffer), maxPendingBytes)))[:0]
+	}
+	s.buffer = s.buffer[:len(s.buffer)+length]
+	s.loadedBytes += length
+	return s.buffer[len(s.buffer)-length:]
+}
+
+// acceptBlock verifies and keeps the block that request has read.
+func (s *DiskSession) acceptBlock(read *blockRead, request *blockio.Request) error {
+	e := read.engine
+	if isDamage(request.Err) {
+		return e.recordDamage(read.segment.number, request.Err.Error())
+	} else if request.Err != nil {
+		return request.Err
+	}
+	payload := decodeBlock(request.Buffer[read.offset-int(request.Offset):], e.seed, read.segment.number, read.offset)
+	if payload == nil {
+		return e.recordDamage(read.segment.number, fmt.Sprintf("checksum mismatch at offset %d", read.offset))
+	}
+	s.loaded[read.getCacheKey()] = payload
+	if !s.skipsCache {
+		e.pool.cache.Add(read.getCacheKey(), payload)
+	}
+	return nil
+}
+
+// isDamage reports whether err shows a missing, truncated or unreadable file. A read fails with EIO at a bad sector, and
+// at a checksum mismatch on btrfs and ZFS.
+func isDamage(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, io.EOF) || errors.Is(err, syscall.EIO)
+}
+
+// readFooter returns the items of a segment's footer, in the memory of items.
+func (s *DiskSession) readFooter(e *DiskEngine, source *segment, items []footerItem) ([]footerItem, error) {
+	footer, err := s.appendBlock(s.history[:0], e.describeFooter(source))
+	if err != nil {
+		return nil, err
+	}
+	s.history = footer
+	return appendFooterItems(items[:0], footer, source.number), nil
+}
