@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/bilmora/genpin/internal/bench/source"
 )
 
 // leaseSpacing is the least time between two leases that are kept for follow-ups.
@@ -13,6 +15,9 @@ const leaseSpacing = time.Millisecond
 type grantedLease struct {
 	Lease
 	grantedAt time.Duration
+	// query was granted the lease, with an answer that had documentDigest.
+	query          source.Query
+	documentDigest uint64
 }
 
 // leaseList holds a sample of the valid leases, oldest first. No method waits for a lock.
@@ -42,20 +47,21 @@ func (l *leaseList) keepLease(outcome *Outcome, now time.Duration) {
 	for len(leases) > 0 && leases[0].ExpiresAt < now {
 		leases = leases[1:]
 	}
-	l.leases.Store(new(append(leases, grantedLease{outcome.getLease(), now})))
+	granted := grantedLease{outcome.getLease(), now, outcome.Read.Query, outcome.Answer.DocumentDigest}
+	l.leases.Store(new(append(leases, granted)))
 }
 
 // selectLease returns a valid lease whose age is the given fraction of maxAge, or of the oldest lease's age
-// if that is less. It returns the zero Lease if there is none.
-func (l *leaseList) selectLease(now, maxAge time.Duration, fraction float64) Lease {
+// if that is less. It returns the zero value if there is none.
+func (l *leaseList) selectLease(now, maxAge time.Duration, fraction float64) grantedLease {
 	leases := l.listLeases()
 	if len(leases) == 0 {
-		return Lease{}
+		return grantedLease{}
 	}
 	grantedAt := now - time.Duration(fraction*float64(min(maxAge, now-leases[0].grantedAt)))
 	index := sort.Search(len(leases)-1, func(i int) bool { return leases[i].grantedAt >= grantedAt })
 	if lease := leases[index]; lease.ExpiresAt > now && now-lease.grantedAt <= maxAge {
-		return lease.Lease
+		return lease
 	}
-	return Lease{}
+	return grantedLease{}
 }

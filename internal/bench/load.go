@@ -55,6 +55,9 @@ func (r *run) loadCluster(ctx context.Context) (openGeneration uint64, err error
 			return 0, err
 		}
 		stallTimer.Stop()
+		if err := r.waitForIndex(ctx); err != nil {
+			return 0, err
+		}
 	}
 	generations, err := mesh.Gather(ctx, r.mesh, openGeneration)
 	if err != nil {

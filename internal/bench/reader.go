@@ -42,8 +42,9 @@ type Read struct {
 	// Site is the index in Step.Sites of the site whose client sends the read.
 	Site int
 
-	pageToken  string
-	isReadBack bool
+	pageToken      string
+	isReadBack     bool
+	documentDigest uint64
 }
 
 // Outcome is the result of a Read.
@@ -112,6 +113,7 @@ func (r *reader) prepareRead(read Read, scheduledAt time.Duration, onOutcome fun
 	sent.onOutcome = onOutcome
 	sent.checked = check.Read{
 		Query: read.Query, SessionGeneration: read.SessionGeneration, Lease: read.Lease.Lease, MaxStaleness: read.MaxStaleness, IsReadBack: read.isReadBack,
+		DocumentDigest: read.documentDigest,
 	}
 	request := r.run.dataset.FillRequest(&sent.buffer, read.Query)
 	request.SessionToken = read.SessionToken
@@ -244,6 +246,9 @@ func (r *reader) recordOutcome(outcome Outcome, session *session, scheduledAt, s
 	}
 }
 
+// With a recall in the profile, one of repeatDivisor leased reads repeats the read that was granted the lease.
+const repeatDivisor = 4
+
 func (r *reader) drawRead(random *source.Random, site int, now time.Duration) (Read, *session) {
 	mix := &r.run.options.Profile.ReadMix
 	read := Read{Query: r.run.dataset.DrawQuery(random), Timeout: mix.Timeout, Site: site}
@@ -263,7 +268,13 @@ func (r *reader) drawRead(random *source.Random, site int, now time.Duration) (R
 	hasSession := false
 	switch uniform, detail := random.Float64(), random.Float64(); {
 	case uniform < mix.LeaseShare:
-		read.Lease = tokens.leases.selectLease(now, mix.MaxLeaseAge, detail)
+		granted := tokens.leases.selectLease(now, mix.MaxLeaseAge, detail)
+		read.Lease = granted.Lease
+		// The model cannot predict an approximate search, so some are compared with their own repeats.
+		if r.run.options.Profile.Recall > 0 && granted.Generation != 0 && random.IntN(repeatDivisor) == 0 {
+			read.Query = granted.query
+			read.documentDigest = granted.documentDigest
+		}
 	case uniform < mix.LeaseShare+mix.FilterShare:
 		read.Query.HasFilter = true
 	case uniform < mix.LeaseShare+mix.FilterShare+mix.BoundedShare:

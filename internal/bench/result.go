@@ -111,6 +111,8 @@ type Result struct {
 	CheckedReadCount    int            `json:"checked_read_count"`
 	UncheckedReadCount  int            `json:"unchecked_read_count"`
 	BruteForceReadCount int            `json:"brute_force_read_count"`
+	Recall              *float64       `json:"recall,omitempty"`
+	RecallP05           *float64       `json:"recall_p05,omitempty"`
 	ReadBackCount       int            `json:"read_back_count"`
 	MixedAnswerCount    *int           `json:"mixed_answer_count,omitempty"`
 	ViolationsByPromise map[string]int `json:"violations_by_promise,omitempty"`
@@ -164,6 +166,7 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 	result.AnswerBytesPerRead = receivedBytes / max(int64(total.Reads.GetFiniteCount()), 1)
 	result.GeneratorCores = round(generatorCPU.Seconds() / seconds)
 	result.IsValid = total.ScheduleLag.GetQuantile(0.99) <= maxScheduleLag
+	result.addRecall(shares)
 	s.addSiteFigures(result, shares)
 	s.addUsage(result, first, total.Reads.GetFiniteCount())
 	if options.HasDetails {

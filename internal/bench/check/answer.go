@@ -18,6 +18,8 @@ type Answer struct {
 	Staleness     time.Duration
 	LeaseDuration time.Duration
 	StepCount     int
+	// DocumentDigest covers the hits, their order and their scores. It is not 0.
+	DocumentDigest uint64
 
 	SessionToken, LeaseToken, NextPageToken []byte
 }
@@ -81,7 +83,17 @@ func observe(dataset *source.Dataset, query source.Query, encodedResponse []byte
 	o.start = takeSection(p.start)
 	o.steps = takeSection(p.steps)
 	o.documents = takeSection(p.documents)
+	p.answer.DocumentDigest = o.computeDocumentDigest()
 	return p.answer, o, p.err
+}
+
+func (o *observation) computeDocumentDigest() uint64 {
+	const multiplier = 0x9e3779b97f4a7c15
+	var digest uint64
+	for i, hit := range o.documents {
+		digest = (digest+uint64(hit.key))*multiplier + uint64(math.Float32bits(o.scores[i]))
+	}
+	return max(digest, 1)
 }
 
 func (p *answerParser) fail(format string, arguments ...any) {

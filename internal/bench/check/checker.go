@@ -43,6 +43,8 @@ type Options struct {
 // Report counts what was checked since the previous report.
 type Report struct {
 	CheckedCount, UncheckedCount, BruteForceCount, MixedCount int
+	// Recalls has, for each sampled search of a profile with a recall, the share of the exact top K that it returned.
+	Recalls []float64
 	// ViolationCounts is by promise. Violations describes the first few.
 	ViolationCounts map[string]int
 	Violations      []string

@@ -25,6 +25,8 @@ type Read struct {
 	MaxStaleness      time.Duration
 	// IsReadBack marks a read that looks for acknowledged writes. Its search is always checked by brute force.
 	IsReadBack bool
+	// DocumentDigest, unless 0, is that of an earlier answer to Query at the generation of Lease.
+	DocumentDigest uint64
 
 	sentAt          time.Duration
 	publishedBefore uint64
@@ -55,6 +57,9 @@ func (c *Checker) RecordAnswer(read *Read, encodedResponse []byte) (Answer, Leas
 		c.ReportViolation("P3", "a default read returned generation %d, but %d was published before it was sent", generation, read.publishedBefore)
 	case isDefault && (answer.LeaseDuration < c.options.LeaseTTL || len(answer.LeaseToken) == 0):
 		c.ReportViolation("P5", "a default read got a lease of %v: expected %v", answer.LeaseDuration, c.options.LeaseTTL)
+	}
+	if read.DocumentDigest != 0 && answer.DocumentDigest != read.DocumentDigest {
+		c.ReportViolation("P8", "generation %d: the repeat of a search on its lease returned other documents", generation)
 	}
 	c.checkStaleness(read, &answer)
 	c.receiptLog.raisePublished(generation)

@@ -20,6 +20,32 @@ type sampledSearch struct {
 	lastScore  float64
 	lastKey    source.Key
 	isViolated atomic.Bool
+
+	// missingScores has those of the documents that an approximate search has missed.
+	missingMutex  sync.Mutex
+	missingScores []float64
+}
+
+// noteMissing takes a document that ranks before the last hit. It reports whether an approximate search may miss it:
+// one with K hits may, unless the query is the document's own vector.
+func (s *sampledSearch) noteMissing(score float64) (isPermitted bool) {
+	s.missingMutex.Lock()
+	defer s.missingMutex.Unlock()
+	s.missingScores = append(s.missingScores, score)
+	return len(s.documents) == source.K && score < 1-scoreTolerance
+}
+
+// computeRecall returns the share of the hits among the best K of the hits and the missing documents.
+func (s *sampledSearch) computeRecall() float64 {
+	slices.Sort(s.missingScores)
+	foundCount := 0
+	for rank, score := range s.scores {
+		lowerCount, _ := slices.BinarySearch(s.missingScores, float64(score))
+		if rank+len(s.missingScores)-lowerCount < source.K {
+			foundCount++
+		}
+	}
+	return float64(foundCount) / float64(min(len(s.scores)+len(s.missingScores), source.K))
 }
 
 func fillUnitVector(unit []float64, scratch []float32, dataset *source.Dataset, id source.VectorID) {
@@ -31,7 +57,8 @@ func fillUnitVector(unit []float64, scratch []float32, dataset *source.Dataset, 
 }
 
 // checkSearches scores every version of every document against each sample that can see it, in float64.
-// It reports a document that is missing although it ranks before the sample's last hit.
+// It reports a document that is missing although it ranks before the sample's last hit. With a recall in the
+// profile, it adds to Report.Recalls instead.
 func (c *Checker) checkSearches(observations []*observation) {
 	dataset, comparer := c.model.dataset, c.comparers[0]
 	dimension := dataset.Profile.Dimension
@@ -63,6 +90,11 @@ func (c *Checker) checkSearches(observations []*observation) {
 		})
 	}
 	group.Wait()
+	for _, sample := range samples {
+		if dataset.Profile.Recall > 0 && !sample.isReadBack && len(sample.documents) > 0 {
+			c.report.Recalls = append(c.report.Recalls, sample.computeRecall())
+		}
+	}
 }
 
 // checkDocumentRank checks one document against samples, which are ordered by generation.
@@ -89,7 +121,11 @@ func (c *Checker) checkDocumentRank(key source.Key, samples []*sampledSearch, un
 			isUncertain := slices.ContainsFunc(uncertainWrites, func(write uncertainWrite) bool {
 				return write.floor < sample.generation && write.ceiling >= found.generation
 			})
-			if !isHit && !isUncertain && !sample.isViolated.Swap(true) {
+			if isHit || isUncertain {
+				continue
+			}
+			isPermitted := dataset.Profile.Recall > 0 && sample.noteMissing(score)
+			if !isPermitted && !sample.isViolated.Swap(true) {
 				c.ReportViolation("P8", "generation %d: %v with score %v is missing from %d hits, the last with score %v",
 					sample.generation, key, score, len(sample.documents), sample.lastScore)
 			}

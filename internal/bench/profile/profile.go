@@ -68,6 +68,8 @@ type Profile struct {
 	MinTextBytes int    `yaml:"min_text_bytes"`
 	MaxTextBytes int    `yaml:"max_text_bytes"`
 
+	// Recall, unless 0, is declared in the schema, which makes the searches approximate.
+	Recall float64 `yaml:"recall"`
 	// VectorSet is the path prefix of a real set, which Load reads into Vectors. The set determines Dimension and
 	// bounds DocumentCount. It is nil for synthetic topics.
 	VectorSet *string    `yaml:"vector_set"`
@@ -274,6 +276,7 @@ func (p *Profile) validate() error {
 		checkRange("large_account_device_count", p.LargeAccountDeviceCount, 4*min(p.LargeAccountCount, 1), maxDeviceCount),
 		checkRange("owner_count", p.OwnerCount, 0, maxCustomerCount),
 		checkRange("own_documents_per_customer", p.OwnDocumentsPerCustomer, 0, maxOwnDocumentCount),
+		checkRange("recall", p.Recall, 0, 1),
 		checkRange("document_count", p.DocumentCount, 1, maxDocumentCount),
 		checkRange("dimension", p.Dimension, 2, 4096),
 		checkRange("topic_count", p.TopicCount, 1, 100_000),

@@ -17,8 +17,10 @@ const (
 // BuildSchema returns the schema of the data set.
 func (d *Dataset) BuildSchema() *genpinv1.Schema {
 	schema := &genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: uint32(d.Profile.Dimension), Metric: genpinv1.Metric_METRIC_COSINE}}
+	schema.Documents.Recall = d.Profile.Recall
 	if name := d.Profile.VectorName; name != "" {
 		schema.Vectors = []*genpinv1.VectorSchema{{Name: name, Dimension: schema.Documents.Dimension, Metric: schema.Documents.Metric}}
+		schema.Vectors[0].Recall = d.Profile.Recall
 		schema.Documents = nil
 	}
 	for index := range d.Profile.FeatureGroupCount {
