@@ -235,7 +235,7 @@ func (s *Shard) listPeers() []*genpinv1.ReplicaRoute {
 	isListed := map[string]bool{s.node.Name: true}
 	routes := slices.Clone(s.directive.Load().Peers)
 	for _, spec := range s.node.Config.ListReplicas(s.node.Spec.Store, int(s.Identity.Shard)) {
-		routes = append(routes, &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address})
+		routes = append(routes, &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address, Site: spec.Site})
 	}
 	for _, route := range routes {
 		switch {

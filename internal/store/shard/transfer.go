@@ -64,5 +64,12 @@ func (s *Shard) fetchCheckpoint(ctx context.Context, peer *genpinv1.ReplicaRoute
 		return nil, err
 	}
 	stream, err := genpinv1.NewCheckpointServiceClient(connection).FetchCheckpoint(ctx, request, direct.Bulk{}, direct.OnRead{Notify: func(int) { notifyRead() }})
-	return io.NopCloser(checkpoint.NewTransferReader(stream)), err
+	if err != nil {
+		return nil, err
+	}
+	var input io.Reader = checkpoint.NewTransferReader(stream)
+	if peer.Site != s.node.Spec.Site {
+		input = paceTransfer(ctx, input, connection, notifyRead)
+	}
+	return io.NopCloser(input), nil
 }
