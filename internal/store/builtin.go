@@ -44,7 +44,11 @@ func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err e
 		defer s.pool.Close()
 	}
 	if n.Spec.Store == cluster.StoreDocument {
-		s.index = document.NewIndex(document.Options{KeepsBodiesInEngine: engine != cluster.EngineMemory})
+		var options document.Options
+		if engine == cluster.EngineDisk {
+			options = document.Options{KeepsBodiesInEngine: true, SpillDirectory: n.Directory}
+		}
+		s.index = document.NewIndex(options)
 	}
 	options := local.Options{
 		FS: n.FS, Directory: n.Directory, OpenEngine: s.openEngine, Checkpoint: n.Config.Checkpoint, Logger: n.Logger, Faults: n.Faults,

@@ -13,9 +13,11 @@ import (
 type Options struct {
 	// CoreCount bounds the goroutines that search at a time. The default is GOMAXPROCS.
 	CoreCount int
-	// KeepsBodiesInEngine leaves labels and text in the inner engines, so that they need no memory if
-	// those are on disk. It is off because it costs an engine read per hit. See journal/document-bodies.md.
+	// KeepsBodiesInEngine must be set for NewDiskStore, and only for that. It leaves labels and text in the inner
+	// engines, which costs an engine read for each hit that needs them. See journal/document-bodies.md.
 	KeepsBodiesInEngine bool
+	// SpillDirectory is vector.Options.SpillDirectory.
+	SpillDirectory string
 }
 
 // Index searches the stores of one host. It holds memory only while it has an open Store.
@@ -60,7 +62,9 @@ func (x *Index) acquireSpace(key spaceKey) (*vectorSpace, error) {
 	defer x.mutex.Unlock()
 	space := x.spaces[key]
 	if space == nil {
-		records, err := vector.NewRecordStore(key.options)
+		options := key.options
+		options.SpillDirectory = x.options.SpillDirectory
+		records, err := vector.NewRecordStore(options)
 		if err != nil {
 			return nil, err
 		}
