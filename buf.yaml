@@ -5,3 +5,4 @@ modules:
   - path: internal/replication/replicationpb
   - path: internal/fault/faultpb
   - path: internal/coordinatorpb
+  - path: internal/membership/membershippb

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -20,6 +21,7 @@ func newCertificatesCommand() *cobra.Command {
 	var (
 		configPath string
 		extraHosts []string
+		joining    cluster.Node
 	)
 	command := &cobra.Command{
 		Use:   "certificates --config FILE",
@@ -37,7 +39,13 @@ certificates or after adding a node.`,
 			if command.Flags().Changed("hosts") {
 				hosts = append([]string{}, trimElements(extraHosts)...)
 			}
-			if err := security.Generate(config, hosts); err != nil {
+			if joining.Name == "" {
+				err = security.Generate(config, hosts)
+			} else if err = cluster.CheckNode(joining.Name, joining.Address); err == nil {
+				joining.HTTPAddress = cmp.Or(joining.HTTPAddress, joining.Address)
+				err = security.IssueNodeCertificate(config, &joining)
+			}
+			if err != nil {
 				return err
 			}
 			directory := config.Security.TLSDirectory
@@ -49,6 +57,11 @@ certificates or after adding a node.`,
 	}
 	command.Flags().StringVar(&configPath, "config", "", "cluster file")
 	command.Flags().StringSliceVar(&extraHosts, "hosts", nil, "further names or IP addresses under which clients reach the nodes, such as a load balancer's (default: those of the existing certificates)")
+	command.Flags().StringVar(&joining.Name, "node", "", "write only the certificate of this node, which joins with --join and is not in the file")
+	command.Flags().StringVar(&joining.Address, "address", "", "with --node: its --address")
+	command.Flags().StringVar(&joining.HTTPAddress, "http-address", "", "with --node: its --http-address, if that has another host")
+	command.MarkFlagsRequiredTogether("node", "address")
+	command.MarkFlagsMutuallyExclusive("node", "hosts")
 	requireFlags(command, "config")
 	return command
 }

@@ -40,9 +40,10 @@ func newRoleCommand(role role) *cobra.Command {
 	var (
 		configPath, name, logLevel string
 		options                    node.Options
+		join                       *joinFlags
 	)
 	command := &cobra.Command{
-		Use:   string(role.name) + " --config FILE --name NAME",
+		Use:   string(role.name) + " --name NAME (--config FILE | --join ADDRESS ...)",
 		Short: role.summary,
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -52,7 +53,13 @@ func newRoleCommand(role role) *cobra.Command {
 				return fmt.Errorf("--log-level %q must be debug, info, warn or error", logLevel)
 			}
 			options.LogHandler = newLogHandler(command, level)
-			config, err := cluster.Load(configPath)
+			var config *cluster.Config
+			var err error
+			if len(join.Addresses) > 0 {
+				config, err = join.loadConfig(command.Context(), name, &options)
+			} else {
+				config, err = cluster.Load(configPath)
+			}
 			if err != nil {
 				return err
 			}
@@ -67,13 +74,14 @@ func newRoleCommand(role role) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&configPath, "config", "", "cluster file")
-	flags.StringVar(&name, "name", "", "this node's name in the cluster file")
+	flags.StringVar(&name, "name", "", "this node's name")
 	flags.BoolVar(&options.Insecure, "insecure", false, "listen outside loopback without TLS or authentication")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	if role.name == cluster.RoleOutbox || role.name == cluster.RoleCoordinator {
 		flags.StringSliceVar(&options.UnsafeSkipMembers, "unsafe-skip-members", nil,
 			"recover without waiting for these members; LOSES acknowledged data if only they have it")
 	}
-	requireFlags(command, "config", "name")
+	join = addJoinFlags(command, role.name)
+	requireFlags(command, "name")
 	return command
 }

@@ -14,6 +14,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/replication/replicationpb"
 )
@@ -30,6 +31,7 @@ type skipMemberResult struct {
 
 func newSkipMemberCommand() *cobra.Command {
 	var configPath string
+	var contacts []string
 	command := &cobra.Command{
 		Use:   "skip-member NAME --config FILE",
 		Short: "Stop waiting for an outbox node or coordinator whose disk is lost for good",
@@ -38,11 +40,12 @@ Acknowledged events that only NAME has are lost. There are none unless another m
 If NAME is down, erase its data directory before you start it again.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			config, err := cluster.Load(configPath)
+			config, dialer, err := connectToMembers(command.Context(), configPath, contacts)
 			if err != nil {
 				return err
 			}
-			result, err := skipMember(command.Context(), config, arguments[0])
+			defer dialer.Close()
+			result, err := skipMember(command.Context(), config, dialer, arguments[0])
 			if err != nil {
 				return err
 			}
@@ -57,28 +60,22 @@ If NAME is down, erase its data directory before you start it again.`,
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "cluster file; with TLS, its tls_directory must have the operator certificate")
+	command.Flags().StringSliceVar(&contacts, "contact", nil, contactUsage)
 	requireFlags(command, "config")
 	return command
 }
 
-func skipMember(ctx context.Context, config *cluster.Config, lostName string) (skipMemberResult, error) {
+func skipMember(ctx context.Context, config *cluster.Config, dialer *node.Dialer, lostName string) (skipMemberResult, error) {
 	result := skipMemberResult{Member: lostName, GroupsByNode: map[string][]string{}, UnreachableNodes: map[string]string{}}
-	lost := config.FindNode(lostName)
-	if lost == nil || lost.Role != cluster.RoleOutbox && lost.Role != cluster.RoleCoordinator {
+	views := dialer.GetMembers().ListViews()
+	index := slices.IndexFunc(views, func(view membership.View) bool { return view.FindByName(lostName).ID != 0 })
+	if index < 0 {
 		return result, fmt.Errorf("cluster %q has no outbox node or coordinator named %q", config.ClusterID, lostName)
 	}
-	members := config.Coordinators
-	if lost.Role == cluster.RoleOutbox {
-		members = config.Outbox.Sets[lost.Set].Nodes
-	}
-	dialer, err := newNodeDialer(ctx, config)
-	if err != nil {
-		return result, err
-	}
-	defer dialer.Close()
+	members := views[index].ListMembers()
 	var failures []error
 	for _, member := range members {
-		if member == lost {
+		if member.Name == lostName {
 			continue
 		}
 		groups, err := callSkipMember(ctx, dialer, member.Name, lostName)

@@ -18,13 +18,20 @@ func (c *Config) NewMembership() (members membership.Cluster, err error) {
 		}
 		members.OutboxSets = append(members.OutboxSets, view)
 	}
+	members.ConfiguredGateways = listMembers(c.Gateways)
 	return members, nil
 }
 
 func newInitialView(nodes []*Node) (membership.View, error) {
-	var members []membership.Member
+	return membership.NewInitialView(listMembers(nodes))
+}
+
+func listMembers(nodes []*Node) (members []membership.Member) {
 	for _, node := range nodes {
 		members = append(members, membership.Member{Name: node.Name, Address: node.Address, Site: node.Site})
 	}
-	return membership.NewInitialView(members)
+	return members
 }
+
+// HasRaftGroups reports whether the nodes of r are members of a membership.View.
+func (r Role) HasRaftGroups() bool { return r == RoleOutbox || r == RoleCoordinator }

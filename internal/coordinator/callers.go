@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -18,15 +19,16 @@ const callerRetention = 400 * time.Millisecond
 
 // callerLog is a grpc.ServiceRegistrar that notes which store nodes call the services registered through it.
 type callerLog struct {
-	registrar grpc.ServiceRegistrar
-	config    *cluster.Config
+	registrar  grpc.ServiceRegistrar
+	config     *cluster.Config
+	getMembers func() membership.Cluster
 
 	mutex          sync.Mutex
 	callTimeByNode map[string]time.Time
 }
 
 func newCallerLog(n *node.Node) *callerLog {
-	return &callerLog{registrar: n.GRPC, config: n.Config, callTimeByNode: map[string]time.Time{}}
+	return &callerLog{registrar: n.GRPC, config: n.Config, getMembers: n.GetMembers, callTimeByNode: map[string]time.Time{}}
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
@@ -53,7 +55,8 @@ func (l *callerLog) recordCall(ctx context.Context) {
 	name := node.GetCallerName(ctx)
 	// A store node that was added later is not in this node's cluster file.
 	spec := l.config.FindNode(name)
-	if name == "" || spec != nil && spec.Role != cluster.RoleStore {
+	isOtherRole := spec != nil && spec.Role != cluster.RoleStore || l.getMembers().FindNode(name).Name != ""
+	if name == "" || isOtherRole {
 		return
 	}
 	l.mutex.Lock()

@@ -56,13 +56,14 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	host, err := replication.NewHost(replication.HostConfig{
-		Name: n.Name, Members: n.Members.Coordinators, FS: n.FS, Directory: n.Directory, Logger: n.Logger,
+		Name: n.Name, Members: n.GetOwnView(), FS: n.FS, Directory: n.Directory, Logger: n.Logger,
 		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, FailsOverQuickly: true,
-		Timing: n.Timing, GetReach: c.getReach,
+		Timing: n.Timing, GetReach: c.getReach, OnMembers: n.MergeOwnView, AreChangesEnabled: n.CanChangeMembers,
 	})
 	if err != nil {
 		return err
 	}
+	n.AttachHost(host)
 	c.group, err = host.AddGroup(replication.GroupConfig{
 		Name: groupName, StateMachine: c.stateMachine, CacheBytes: 1 << 20, SegmentBytes: 4 << 20, DefersCommitNotices: true,
 		ResumesFromMinority: true,
@@ -88,7 +89,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { return c.reportFitness(ctx, host) })
 	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
 	tasks.Go(func() error { c.recordShorterWindow(ctx); return nil })
-	for _, name := range n.Members.Coordinators.ListPeerNames(n.Name) {
+	for _, name := range n.GetMembers().Coordinators.ListPeerNames(n.Name) {
 		tasks.Go(func() error { c.copyPublicationTimes(ctx, name); return nil })
 	}
 	return tasks.Wait()

@@ -123,7 +123,7 @@ func (c *coordinator) findSuccessor(ctx context.Context, l *leadership, backoff 
 	if !hasSilentShard || leadershipAge < max(backoff.getDelay(l.term), c.node.Timing.Extend(0, 8)) {
 		return ""
 	}
-	members := c.node.Members.Coordinators.ListNames()
+	members := c.node.GetMembers().Coordinators.ListNames()
 	ownIndex := slices.Index(members, c.node.Name)
 	for _, member := range slices.Concat(members[ownIndex+1:], members[:ownIndex]) {
 		if c.group.CanPrefer(member) && hasUnheardCaller(c.fetchRecentCallers(ctx, member), heardNodes) {

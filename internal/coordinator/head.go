@@ -85,6 +85,7 @@ func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head ui
 		})
 		return 0, nil
 	}
+	c.node.ObserveHistory(response.HistoryId)
 	if l := c.leadership.Load(); l != nil {
 		l.publisher.adoptHistory()
 		l.publisher.newestHead = max(l.publisher.newestHead, response.HeadGeneration)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"sync/atomic"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -18,7 +19,8 @@ import (
 type headClient struct {
 	node *node.Node
 	// leader answered the last call, or is zero.
-	leader membership.Member
+	leader            membership.Member
+	hasExchangedViews atomic.Bool
 }
 
 // headOutcome is the result of a call to member.
@@ -77,10 +79,14 @@ func callLeader[Response any](ctx context.Context, h *headClient, call sequencer
 
 // searchLeader returns the first outcome that is from a leader, or else the last one.
 func searchLeader[Response any](ctx context.Context, h *headClient, call sequencerCall[Response]) (last headOutcome[Response]) {
-	members := h.node.Members.OutboxSets[0].ListMembers()
+	members := h.node.GetMembers().OutboxSets[0].ListMembers()
 	outcomes := make(chan headOutcome[Response], len(members))
 	for _, member := range members {
 		go func() {
+			if err := h.exchangeViews(ctx, member); err != nil {
+				outcomes <- headOutcome[Response]{member: member, err: err}
+				return
+			}
 			outcome := callMember(ctx, h, member, call)
 			for apierror.GetReason(outcome.err) == apierror.NotLeader && wait.Sleep(ctx, activeHeadInterval) == nil {
 				outcome = callMember(ctx, h, member, call)
@@ -94,6 +100,19 @@ func searchLeader[Response any](ctx context.Context, h *headClient, call sequenc
 		}
 	}
 	return last
+}
+
+// exchangeViews precedes the search for a leader, unless it has shown that no group has ever changed. Either side may
+// have restarted with disks from before its group grew, and can do nothing after that cold start until a search succeeds.
+func (h *headClient) exchangeViews(ctx context.Context, member membership.Member) error {
+	if h.hasExchangedViews.Load() && h.node.GetMembers().GetHistoryID() == 0 {
+		return nil
+	}
+	err := h.node.ExchangeViews(ctx, member.Name)
+	if err == nil {
+		h.hasExchangedViews.Store(true)
+	}
+	return err
 }
 
 func callMember[Response any](

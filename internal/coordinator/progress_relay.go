@@ -52,7 +52,7 @@ func (c *coordinator) waitForLeader(ctx context.Context) membership.Member {
 		state, _ := c.group.WatchLeadership()
 		isStarting := state.Leader == c.node.Name && c.leadership.Load() == nil
 		if state.Leader != "" && !isStarting {
-			return c.node.Members.Coordinators.FindByName(state.Leader)
+			return c.node.GetMembers().Coordinators.FindByName(state.Leader)
 		}
 		if wait.Sleep(ctx, leaderPollInterval) != nil {
 			return membership.Member{}

@@ -33,6 +33,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 	response := &genpinv1.ConfirmResponse{}
 	var sentSources *genpinv1.SourceList
 	var sentEpochStart uint64
+	memberID := uint32(c.group.GetMemberID())
 	gateway := c.gateways.addStream(node.GetCallerName(stream.Context()))
 	defer func() { c.gateways.removeStream(gateway, c.getTime()) }()
 	for {
@@ -40,8 +41,8 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			return err
 		}
 		c.gateways.recordRequest(gateway, request)
-		state := c.group.GetTermState()
-		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term}
+		state, voters := c.group.GetQuorumState()
+		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term, MemberId: memberID}
 		if l := c.leadership.Load(); state.IsLeader && l != nil && l.term == state.Term {
 			// Followers count retention from when they applied a publication. A leader that is stalled between
 			// proposing and announcing it must stop granting leases on its predecessor within the margin.
@@ -49,6 +50,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			now := c.getTime()
 			if current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2) {
 				sentEpochStart = current.addPublication(response, sentEpochStart)
+				response.Voters = voters
 				response.Staleness = current.getStaleness(now)
 				sentSources = current.addSources(response, sentSources, now)
 			}

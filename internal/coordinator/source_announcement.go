@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/coordinatorpb"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -42,7 +42,7 @@ func (s *memberService) AnnounceSources(ctx context.Context, request *coordinato
 	c.mutex.Lock()
 	check.leadershipTime, check.declarationTime = l.publisher.startTime, l.announcement.Load().declarationTime
 	c.mutex.Unlock()
-	for !check.isComplete(&c.gateways, c.node.Config.Gateways, c.getTime()) {
+	for !check.isComplete(&c.gateways, c.node.GetMembers().ListGateways(), c.getTime()) {
 		if err := wait.Sleep(ctx, announcementPollInterval); err != nil {
 			return nil, err
 		}
@@ -66,7 +66,7 @@ type announcementCheck struct {
 
 // isComplete reports whether each gateway has applied a later confirmation, or has had none for window.
 // The gateways are those of configured, and those that have called this member.
-func (a *announcementCheck) isComplete(registry *gatewayRegistry, configured []*cluster.Node, now time.Duration) bool {
+func (a *announcementCheck) isComplete(registry *gatewayRegistry, configured []membership.Member, now time.Duration) bool {
 	if now-a.declarationTime > a.window {
 		return true
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 const testGrantWindow = 10 * time.Second
@@ -37,7 +37,7 @@ func TestAnnouncementWaitsForALaterConfirmationOfEachLoop(t *testing.T) {
 func TestAnnouncementOutlastsTheGrantWindowOfASilentGateway(t *testing.T) {
 	const contactTime = 55 * time.Second
 	requireExpiry := func(check *announcementCheck, gateways *gatewayRegistry, startTime time.Duration) {
-		configured := []*cluster.Node{{Name: "gateway"}}
+		configured := []membership.Member{{Name: "gateway"}}
 		require.False(t, check.isComplete(gateways, configured, startTime+testGrantWindow))
 		require.True(t, check.isComplete(gateways, configured, startTime+testGrantWindow+1))
 	}

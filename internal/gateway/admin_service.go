@@ -42,7 +42,7 @@ func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, outboxTimeout)
 	defer cancel()
-	nodes := s.node.Members.OutboxSets[0].ListMembers()
+	nodes := s.node.GetMembers().OutboxSets[0].ListMembers()
 	for {
 		index := s.outboxIndex.Load()
 		spec := nodes[index%uint32(len(nodes))]
@@ -70,7 +70,7 @@ func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatu
 	ctx, cancel := context.WithTimeout(ctx, s.node.Timing.Extend(statusTimeout, 4))
 	defer cancel()
 	config := s.node.Config
-	nodes := append(s.node.Members.ListOutboxMembers(), s.node.Members.Coordinators.ListMembers()...)
+	nodes := append(s.node.GetMembers().ListOutboxMembers(), s.node.GetMembers().Coordinators.ListMembers()...)
 	answers, errs := make([]any, len(nodes)), make([]error, len(nodes))
 	var calls sync.WaitGroup
 	for i, spec := range nodes {
@@ -88,12 +88,12 @@ func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatu
 			status.Coordinators = append(status.Coordinators, answers[i].(*genpinv1.CoordinatorStatus))
 		}
 	}
-	status.Redundancy = listRedundancy(s.node.Members, status)
+	status.Redundancy = listRedundancy(s.node.GetMembers(), status)
 	return status, nil
 }
 
 func (s *adminService) isOutboxNode(member membership.Member) bool {
-	return s.node.Members.Coordinators.FindByName(member.Name).ID == 0
+	return s.node.GetMembers().Coordinators.FindByName(member.Name).ID == 0
 }
 
 // getNodeStatus returns an OutboxStatus or a CoordinatorStatus.

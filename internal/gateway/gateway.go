@@ -69,25 +69,25 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 	loops.scaler.MaxLoopCount = min(runtime.GOMAXPROCS(0)/processorsPerLoop, largeLoop)
 	configure(loops)
 	reads := &readService{
-		clock:       clock,
-		callers:     unaryCallers{unsent: unsent},
-		unsent:      unsent,
-		largeWork:   large.largeWork,
-		config:      n.Config,
-		site:        n.Spec.Site,
-		loops:       loops,
-		gate:        gate,
-		factory:     read.NewFactory(n.Config, schemas),
-		schemas:     schemas,
-		history:     history,
-		metrics:     metrics,
-		tracer:      tracer,
-		generations: newGenerationFeed(),
+		clock:        clock,
+		callers:      unaryCallers{unsent: unsent},
+		unsent:       unsent,
+		largeWork:    large.largeWork,
+		config:       n.Config,
+		getEndpoints: n.GetEndpoints,
+		loops:        loops,
+		gate:         gate,
+		factory:      read.NewFactory(n.Config, schemas),
+		schemas:      schemas,
+		history:      history,
+		metrics:      metrics,
+		tracer:       tracer,
+		generations:  newGenerationFeed(),
 	}
 	health := &healthReporter{node: n, generations: reads.generations}
 
 	options := loop.Options{
-		Coordinators: n.Members.Coordinators, Timing: n.Timing, Site: n.Spec.Site,
+		GetMembers: n.GetMembers, Timing: n.Timing, Site: n.Spec.Site,
 		Config:              n.Config,
 		Cache:               documents,
 		History:             history,

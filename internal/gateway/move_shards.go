@@ -22,7 +22,7 @@ const (
 func (s *adminService) MoveShards(ctx context.Context, request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
-	members := s.node.Members.Coordinators.ListMembers()
+	members := s.node.GetMembers().Coordinators.ListMembers()
 	for index := 0; ; index = (index + 1) % len(members) {
 		connection, err := s.node.Dial(members[index].Name)
 		if err != nil {

@@ -16,7 +16,6 @@ import (
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/gateway/selection"
-	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -29,20 +28,20 @@ const (
 
 type readService struct {
 	genpinv1.UnimplementedReadServiceServer
-	config      *cluster.Config
-	site        string
-	clock       clock
-	loops       *loopPool
-	gate        *receiveGate
-	factory     *read.Factory
-	callers     unaryCallers
-	unsent      *unsentResults
-	largeWork   *largeWorkLock
-	schemas     *schemaCache
-	history     *selection.History
-	metrics     *metrics
-	tracer      *tracer
-	generations *generationFeed
+	config       *cluster.Config
+	getEndpoints func() *genpinv1.Endpoints
+	clock        clock
+	loops        *loopPool
+	gate         *receiveGate
+	factory      *read.Factory
+	callers      unaryCallers
+	unsent       *unsentResults
+	largeWork    *largeWorkLock
+	schemas      *schemaCache
+	history      *selection.History
+	metrics      *metrics
+	tracer       *tracer
+	generations  *generationFeed
 	// epoch is loop.Status.Epoch.
 	epoch atomic.Uint64
 }
@@ -204,5 +203,5 @@ func (s *readService) readGeneration(ctx context.Context, minGeneration uint64) 
 }
 
 func (s *readService) GetEndpoints(context.Context, *genpinv1.GetEndpointsRequest) (*genpinv1.Endpoints, error) {
-	return node.NewEndpoints(s.config, s.site), nil
+	return s.getEndpoints(), nil
 }

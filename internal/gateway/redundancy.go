@@ -64,9 +64,6 @@ func findGroupDefects(view membership.View, groupsByNode map[string][]*genpinv1.
 			if group.IsRecovering {
 				absences[node] = "is recovering"
 			}
-			for _, partner := range group.PairedMembers {
-				hazards = append(hazards, fmt.Sprintf("%s is paired with %s", node, partner))
-			}
 			leader := leaders[group.Name]
 			if group.IsLeader && group.Term >= leader.GetTerm() {
 				leader = group
@@ -82,6 +79,18 @@ func findGroupDefects(view membership.View, groupsByNode map[string][]*genpinv1.
 			if absences[node] == "" {
 				absences[node] = "is not heard by its leader"
 			}
+		}
+	}
+	for _, leader := range leaders {
+		for _, node := range leader.GetNonVoters() {
+			if absences[node] == "" {
+				absences[node] = "is demoted"
+			}
+		}
+	}
+	for _, member := range view.ListMembers() {
+		if member.State != membership.StateActive {
+			absences[member.Name] = "is " + member.State.String()
 		}
 	}
 	slices.Sort(hazards)

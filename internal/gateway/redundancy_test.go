@@ -29,8 +29,8 @@ func TestRedundancy(t *testing.T) {
 		"cut from the leader": {
 			3, func(g groups) { g["a"][1].UnheardMembers = []string{"b"} }, 0, []string{"b is not heard by its leader"},
 		},
-		"all vote, but two are paired": {
-			3, func(g groups) { g["b"][0].PairedMembers = []string{"a"} }, 0, []string{"b is paired with a"},
+		"all serve, but one is demoted": {
+			3, func(g groups) { g["a"][0].NonVoters = []string{"b"} }, 0, []string{"b is demoted"},
 		},
 		"no leader": {3, func(g groups) { g["a"][1].IsLeader = false }, 0, []string{"bulk has no leader"}},
 		"deposed leader": {3, func(g groups) {

@@ -44,7 +44,7 @@ func (d *routeDiscovery) queryNodes(ctx context.Context) {
 	defer cancel()
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for _, member := range d.node.Members.Coordinators.ListMembers() {
+	for _, member := range d.node.GetMembers().Coordinators.ListMembers() {
 		calls.Go(func() { d.queryMember(ctx, member) })
 	}
 	var queriedHosts sync.Map
@@ -59,7 +59,7 @@ func (d *routeDiscovery) queryNodes(ctx context.Context) {
 		}
 	}
 	// Every host subscribes to one node of each set.
-	for _, member := range d.node.Members.ListOutboxMembers() {
+	for _, member := range d.node.GetMembers().ListOutboxMembers() {
 		calls.Go(func() {
 			for _, subscriber := range d.fetchSubscribers(ctx, member) {
 				startQuery(subscriber.Store, &cluster.Node{Name: subscriber.Node, Address: subscriber.Address})

@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -26,7 +26,7 @@ func (s siteStatusService) GetStatus(ctx context.Context, request *genpinv1.GetS
 	if s.node.Spec.Site == "" {
 		return s.adminService.GetStatus(ctx, request)
 	}
-	evidence := siteEvidence{config: s.node.Config, members: s.node.Members}
+	evidence := siteEvidence{config: s.node.Config, members: s.node.GetMembers()}
 	var check sync.WaitGroup
 	check.Go(func() { evidence.gatewaySites = s.checkGateways(ctx) })
 	status, err := s.adminService.GetStatus(ctx, request)
@@ -46,7 +46,7 @@ func (s siteStatusService) checkGateways(ctx context.Context) map[string]bool {
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	isHealthyBySite := map[string]bool{}
-	check := func(spec *cluster.Node) {
+	check := func(spec membership.Member) {
 		isHealthy := false
 		if connection, err := s.node.DialNode(spec.Name, spec.Address); err == nil {
 			// A gateway that does not answer has no status.
@@ -57,7 +57,7 @@ func (s siteStatusService) checkGateways(ctx context.Context) map[string]bool {
 		defer mutex.Unlock()
 		isHealthyBySite[spec.Site] = isHealthyBySite[spec.Site] || isHealthy
 	}
-	for _, spec := range s.node.Config.Gateways {
+	for _, spec := range s.node.GetMembers().ListGateways() {
 		calls.Go(func() { check(spec) })
 	}
 	calls.Wait()

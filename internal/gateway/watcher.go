@@ -33,10 +33,10 @@ func newPublicationWatcher(n *node.Node) *publicationWatcher {
 	return &publicationWatcher{node: n, cancelCall: func() {}}
 }
 
-func (w *publicationWatcher) setLeader(index int) {
+func (w *publicationWatcher) setLeader(id int) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.leader = w.node.Members.Coordinators.ListMembers()[index]
+	w.leader = w.node.GetMembers().Coordinators.FindByID(membership.ID(id))
 	w.cancelCall()
 }
 
@@ -83,7 +83,7 @@ func startBlockerWatches(ctx context.Context, n *node.Node, apply func(*genpinv1
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var watches sync.WaitGroup
-	for _, member := range n.Members.Coordinators.ListMembers() {
+	for _, member := range n.GetMembers().Coordinators.ListMembers() {
 		watches.Go(func() {
 			for wait.Sleep(ctx, memberQueryPeriod) == nil {
 				_ = watchLeader(ctx, n, member, applyBlocker)

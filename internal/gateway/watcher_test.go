@@ -102,7 +102,7 @@ func TestRememberedPublicationIsAppliedOnce(t *testing.T) {
 			updateCount++
 		})
 		for deadline := time.Now().Add(testTimeout); updateCount < 3 && time.Now().Before(deadline); {
-			discovery.queryMember(t.Context(), discovery.node.Members.Coordinators.ListMembers()[0])
+			discovery.queryMember(t.Context(), discovery.node.GetMembers().Coordinators.ListMembers()[0])
 		}
 	})
 	<-queried

@@ -1,7 +1,12 @@
-// Package membership describes who belongs to the cluster's Raft groups, as immutable values.
+// Package membership describes who belongs to the cluster, as immutable values.
 //
-// The cluster file gives the first view of each group. The roles take members only from a view, so that a later version
-// can replace it.
+// The coordinators, and each outbox set, have a View. The cluster file gives version 1. Every later version is
+// committed in the log of that group or set (package replication), and then spreads from node to node. Only committed
+// views leave a log, so of two views of a group the higher version is right, whoever reports it.
+//
+// A change takes two versions. The first marks members as joining or leaving, and the Raft groups follow it. The second
+// is committed once all of them have: it makes a joining member active, and drops a leaving one. So a view always lists
+// every member that may vote or lead.
 package membership
 
 import (
@@ -15,14 +20,41 @@ type ID = uint64
 // MaxID lets a set of members be stored in 64 bits.
 const MaxID ID = 63
 
-// Member is one node of a group.
+// State is a member's progress through a change.
+type State int32
+
+// The states of a member. The values are stored.
+const (
+	// StateActive means that the member votes, unless a group has demoted it while it is silent.
+	StateActive State = iota
+	// StateJoining means that the member does not vote in all groups yet.
+	StateJoining
+	// StateLeaving means that the member may still vote in some group.
+	StateLeaving
+)
+
+func (s State) String() string {
+	switch s {
+	case StateJoining:
+		return "joining"
+	case StateLeaving:
+		return "leaving"
+	default:
+		return "active"
+	}
+}
+
+// Member is one node of a group, or a gateway, whose ID is 0.
 type Member struct {
 	ID   ID
 	Name string
 	// Address is where other nodes reach the member's gRPC services.
 	Address string
 	// Site is the member's data centre. It is empty in a cluster that has only one.
-	Site string
+	Site  string
+	State State
+	// SuccessorID is the member that replaces a leaving one, or 0.
+	SuccessorID ID
 }
 
 // View is one version of a group's members. The zero value has none.
@@ -30,26 +62,51 @@ type Member struct {
 // Invariant: names are unique and not empty, and ids are unique and from 1 to MaxID.
 type View struct {
 	version uint64
-	members []Member
+	// historyID is that of the cluster which committed the view, or 0 in version 1.
+	historyID uint64
+	members   []Member
+	// founders has the members of version 1: the name of id n at index n-1, and "" for an unused id.
+	founders []string
+	// removed has the former members, the latest last.
+	removed []Member
+	// lastID is the id that was assigned last.
+	lastID ID
+	// gateways has those that were added or removed by a Change, the latest last. A removed one has StateLeaving.
+	gateways []Member
 }
 
-// NewView returns a view with the given ids. The order of members has no effect on identity or quorums; callers use it
-// to spread their load.
+// NewView returns the view of a group that was created with members. Their order has no effect on identity or quorums;
+// callers use it to spread their load.
 func NewView(version uint64, members []Member) (View, error) {
+	view := View{version: version, members: slices.Clone(members)}
+	if err := validateMembers(members); err != nil {
+		return View{}, err
+	}
+	for _, member := range members {
+		for ID(len(view.founders)) < member.ID {
+			view.founders = append(view.founders, "")
+		}
+		view.founders[member.ID-1] = member.Name
+		view.lastID = max(view.lastID, member.ID)
+	}
+	return view, nil
+}
+
+func validateMembers(members []Member) error {
 	for index, member := range members {
 		isRepeated := slices.ContainsFunc(members[:index], func(other Member) bool {
 			return other.ID == member.ID || other.Name == member.Name
 		})
 		switch {
 		case member.Name == "":
-			return View{}, fmt.Errorf("member %d has no name", member.ID)
+			return fmt.Errorf("member %d has no name", member.ID)
 		case isRepeated:
-			return View{}, fmt.Errorf("member %q with id %d has a duplicate name or id", member.Name, member.ID)
+			return fmt.Errorf("member %q with id %d has a duplicate name or id", member.Name, member.ID)
 		case member.ID == 0 || member.ID > MaxID:
-			return View{}, fmt.Errorf("member %q has id %d, expected 1 to %d", member.Name, member.ID, MaxID)
+			return fmt.Errorf("member %q has id %d, expected 1 to %d", member.Name, member.ID, MaxID)
 		}
 	}
-	return View{version: version, members: slices.Clone(members)}, nil
+	return nil
 }
 
 // NewInitialView returns version 1 of a group, and numbers members from 1 in the order of their names. So nodes agree
@@ -66,13 +123,33 @@ func NewInitialView(members []Member) (View, error) {
 // GetVersion returns a number that increases with each change of the group.
 func (v View) GetVersion() uint64 { return v.version }
 
-// CountMembers returns the size of the group.
+// GetHistoryID returns the history of the cluster that has committed v, or 0. Versions are ordered only within one.
+func (v View) GetHistoryID() uint64 { return v.historyID }
+
+// IsInitial reports whether v comes from a cluster file. Two such views may differ, because the files may.
+func (v View) IsInitial() bool { return v.version <= 1 }
+
+// IsChanging reports whether a member is joining or leaving.
+func (v View) IsChanging() bool {
+	return slices.ContainsFunc(v.members, func(member Member) bool { return member.State != StateActive })
+}
+
+// CountMembers returns the size of the group, including joining and leaving members.
 func (v View) CountMembers() int { return len(v.members) }
 
-// ListMembers returns the members in the order of NewView.
+// ListMembers returns the members in the order of NewView. Added members follow.
 func (v View) ListMembers() []Member { return slices.Clone(v.members) }
 
-// ListNames returns the names in the order of NewView.
+// ListPreferredMembers returns the members that new work should go to: the active ones, or all if there is none.
+func (v View) ListPreferredMembers() []Member {
+	active := slices.DeleteFunc(v.ListMembers(), func(member Member) bool { return member.State != StateActive })
+	if len(active) == 0 {
+		return v.ListMembers()
+	}
+	return active
+}
+
+// ListNames returns the names in the order of ListMembers.
 func (v View) ListNames() (names []string) {
 	for _, member := range v.members {
 		names = append(names, member.Name)
@@ -94,47 +171,44 @@ func (v View) ListIDs() (ids []ID) {
 	return ids
 }
 
-// ListNamesByID returns the name of id n at index n-1, and "" for an unused id. Two views have equal results if and only
-// if they give the same ids to the same names, so logs and peers compare this form.
-func (v View) ListNamesByID() []string {
-	var names []string
-	for _, member := range v.members {
-		for ID(len(names)) < member.ID {
-			names = append(names, "")
-		}
-		names[member.ID-1] = member.Name
-	}
-	return names
-}
+// ListFounders returns the members of version 1: the name of id n at index n-1, and "" for an unused id. The result is
+// the same for all versions of a group, so logs and peers compare it to identify the group.
+func (v View) ListFounders() []string { return slices.Clone(v.founders) }
 
 // FindByName returns the zero Member if the group has no such member.
 func (v View) FindByName(name string) Member {
-	return v.findMember(func(member Member) bool { return member.Name == name })
+	return findMember(v.members, func(member Member) bool { return member.Name == name })
 }
 
 // FindByID returns the zero Member if the group has no such member.
 func (v View) FindByID(id ID) Member {
-	return v.findMember(func(member Member) bool { return member.ID == id })
+	return findMember(v.members, func(member Member) bool { return member.ID == id })
 }
 
-func (v View) findMember(isMatch func(Member) bool) Member {
-	if index := slices.IndexFunc(v.members, isMatch); index >= 0 {
-		return v.members[index]
+// FindRemoved returns the former member with that name, or the zero Member.
+func (v View) FindRemoved(name string) Member {
+	return findMember(v.removed, func(member Member) bool { return member.Name == name })
+}
+
+// GetName returns the name of a present or former member, or "".
+func (v View) GetName(id ID) string {
+	return findMember(slices.Concat(v.members, v.removed), func(member Member) bool { return member.ID == id }).Name
+}
+
+// WithAddresses returns v with the addresses that source has for the same names.
+func (v View) WithAddresses(source View) View {
+	v.members = slices.Clone(v.members)
+	for index, member := range v.members {
+		if other := source.FindByName(member.Name); other.ID != 0 {
+			v.members[index].Address = other.Address
+		}
+	}
+	return v
+}
+
+func findMember(members []Member, isMatch func(Member) bool) Member {
+	if index := slices.IndexFunc(members, isMatch); index >= 0 {
+		return members[index]
 	}
 	return Member{}
-}
-
-// Cluster has the views of all groups. The Raft groups of one outbox set share a view.
-type Cluster struct {
-	Coordinators View
-	// OutboxSets is indexed by set. Set 0 has the sequencer.
-	OutboxSets []View
-}
-
-// ListOutboxMembers returns the members of every outbox set, in set order.
-func (c Cluster) ListOutboxMembers() (members []Member) {
-	for _, set := range c.OutboxSets {
-		members = append(members, set.members...)
-	}
-	return members
 }

@@ -10,7 +10,7 @@ import (
 func TestInitialIDsFollowTheSortedNames(t *testing.T) {
 	view, err := NewInitialView([]Member{{Name: "outbox-9"}, {Name: "outbox-10", Address: "b:1"}, {Name: "outbox-8"}})
 	require.NoError(t, err)
-	require.Equal(t, []string{"outbox-10", "outbox-8", "outbox-9"}, view.ListNamesByID())
+	require.Equal(t, []string{"outbox-10", "outbox-8", "outbox-9"}, view.ListFounders())
 	require.Equal(t, []string{"outbox-9", "outbox-10", "outbox-8"}, view.ListNames())
 	require.Equal(t, []string{"outbox-9", "outbox-8"}, view.ListPeerNames("outbox-10"))
 	require.Equal(t, Member{ID: 1, Name: "outbox-10", Address: "b:1"}, view.FindByID(1))
@@ -24,7 +24,7 @@ func TestIDsNeedNotBeConsecutive(t *testing.T) {
 	members[0].Name = "changed"
 	view.ListMembers()[1].Name = "changed"
 	require.Equal(t, []ID{2, 4}, view.ListIDs())
-	require.Equal(t, []string{"", "b", "", "a"}, view.ListNamesByID())
+	require.Equal(t, []string{"", "b", "", "a"}, view.ListFounders())
 	require.Zero(t, view.FindByID(3))
 	require.Zero(t, view.FindByName(""))
 }

@@ -25,6 +25,7 @@ import (
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -33,6 +34,9 @@ const healthPollInterval = 20 * time.Millisecond
 
 // Dialer holds one lazily established, self-reconnecting gRPC connection for each node that was asked for.
 type Dialer struct {
+	// memberRegistry provides GetMembers and WatchMembers.
+	*memberRegistry
+
 	network     Network
 	config      *cluster.Config
 	callerName  string
@@ -45,6 +49,8 @@ type Dialer struct {
 	// connections is nil after Close.
 	connections   map[dialTarget]*grpc.ClientConn
 	directClients []*direct.Client
+	// addedNodes are those of AddNode.
+	addedNodes []*cluster.Node
 }
 
 type dialTarget struct{ name, address string }
@@ -54,35 +60,55 @@ func NewDialer(config *cluster.Config) (*Dialer, error) { return NewDialerOn(Sys
 
 // NewDialerOn is NewDialer for another network.
 func NewDialerOn(network Network, config *cluster.Config) (*Dialer, error) {
+	members, err := config.NewMembership()
+	if err != nil {
+		return nil, err
+	}
 	if config.Security.TLSDirectory == "" {
-		return newDialer(network, config, "", nil, nil), nil
+		return newDialer(network, config, members, "", nil, nil), nil
 	}
 	operatorCredentials, err := security.LoadOperatorCredentials(config.Security.TLSDirectory)
 	if err != nil {
 		return nil, err
 	}
-	return newDialer(network, config, "", operatorCredentials, nil), nil
+	return newDialer(network, config, members, "", operatorCredentials, nil), nil
 }
 
-func newDialer(network Network, config *cluster.Config, callerName string, credentials *security.Credentials,
-	faults *fault.Injector,
+func newDialer(network Network, config *cluster.Config, members membership.Cluster, callerName string,
+	credentials *security.Credentials, faults *fault.Injector,
 ) *Dialer {
 	return &Dialer{
-		network: network, config: config, callerName: callerName, credentials: credentials, faults: faults,
+		memberRegistry: newMemberRegistry(members),
+		network:        network, config: config, callerName: callerName, credentials: credentials, faults: faults,
 		encodedLayout: getLayout(config).Encode(),
 		connections:   map[dialTarget]*grpc.ClientConn{},
 	}
 }
 
-// Dial returns the shared connection to a node, given by its name in the cluster file or by its address.
+// Dial returns the shared connection to a node, given by its name or by its address.
 // It does not block, and the caller must not close the connection.
 func (d *Dialer) Dial(nameOrAddress string) (*grpc.ClientConn, error) {
-	for _, spec := range d.config.ListNodes() {
+	for _, member := range d.GetMembers().ListNodes() {
+		if member.Name == nameOrAddress || member.Address == nameOrAddress && member.State != membership.StateLeaving {
+			return d.DialNode(member.Name, member.Address)
+		}
+	}
+	d.mutex.Lock()
+	nodes := append(d.config.ListNodes(), d.addedNodes...)
+	d.mutex.Unlock()
+	for _, spec := range nodes {
 		if spec.Name == nameOrAddress || spec.Address == nameOrAddress {
 			return d.DialNode(spec.Name, spec.Address)
 		}
 	}
 	return d.DialNode("", nameOrAddress)
+}
+
+// AddNode lets Dial find a node that neither the cluster file nor the members have.
+func (d *Dialer) AddNode(spec *cluster.Node) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.addedNodes = append(d.addedNodes, spec)
 }
 
 // DialNode is Dial for a route that was learned at run time. Calls fail if another node has taken over the address.
@@ -171,7 +197,7 @@ func (d *Dialer) findSite(name string) string {
 	if spec := d.config.FindNode(name); spec != nil {
 		return spec.Site
 	}
-	return ""
+	return d.GetMembers().FindNode(name).Site
 }
 
 // isDirectMethod selects the long-lived streams that carry a message for every generation or batch of reads.

@@ -7,27 +7,30 @@ import (
 	"google.golang.org/grpc"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/cluster"
 )
 
-// NewEndpoints returns the response of GetEndpoints for a node at site.
-func NewEndpoints(config *cluster.Config, site string) *genpinv1.Endpoints {
-	return &genpinv1.Endpoints{
-		ClusterId:        config.ClusterID,
-		Site:             site,
-		GatewayAddresses: cluster.ListAddresses(config.Gateways),
-		OutboxAddresses:  cluster.ListAddresses(config.ListOutboxNodes()),
+// GetEndpoints returns the response of ReadService.GetEndpoints.
+func (n *Node) GetEndpoints() *genpinv1.Endpoints {
+	members := n.GetMembers()
+	endpoints := &genpinv1.Endpoints{ClusterId: n.Config.ClusterID, Site: n.Spec.Site}
+	for _, gateway := range members.ListGateways() {
+		endpoints.GatewayAddresses = append(endpoints.GatewayAddresses, gateway.Address)
 	}
+	for _, set := range members.OutboxSets {
+		for _, member := range set.ListPreferredMembers() {
+			endpoints.OutboxAddresses = append(endpoints.OutboxAddresses, member.Address)
+		}
+	}
+	return endpoints
 }
 
 type endpointsService struct {
 	genpinv1.UnimplementedReadServiceServer
-	config *cluster.Config
-	site   string
+	node *Node
 }
 
 func (s endpointsService) GetEndpoints(context.Context, *genpinv1.GetEndpointsRequest) (*genpinv1.Endpoints, error) {
-	return NewEndpoints(s.config, s.site), nil
+	return s.node.GetEndpoints(), nil
 }
 
 // RegisterEndpoints serves GetEndpoints alone of ReadService. A client learns from it which cluster it has reached.
@@ -35,5 +38,5 @@ func (n *Node) RegisterEndpoints() {
 	description := genpinv1.ReadService_ServiceDesc
 	description.Streams = nil
 	description.Methods = slices.DeleteFunc(slices.Clone(description.Methods), func(method grpc.MethodDesc) bool { return method.MethodName != "GetEndpoints" })
-	n.GRPC.RegisterService(&description, endpointsService{config: n.Config, site: n.Spec.Site})
+	n.GRPC.RegisterService(&description, endpointsService{node: n})
 }

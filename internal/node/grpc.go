@@ -117,7 +117,12 @@ func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD
 	if err := n.authorizeCall(ctx, getMethodScope(method), headers); err != nil {
 		return err
 	}
-	if err := n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader)); err != nil {
+	// A caller that is wrong about the members must be able to learn them.
+	isMembershipCall := strings.HasPrefix(method, "/genpin.v1.MembershipService/")
+	if err := n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader), !isMembershipCall); err != nil {
+		return err
+	}
+	if err := n.checkCallerIsMember(getHeader(headers, callerHeader)); err != nil && !isMembershipCall {
 		return err
 	}
 	err := n.formatGuard.admitCall(ctx, method, headers)

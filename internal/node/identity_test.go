@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"slices"
@@ -26,8 +27,11 @@ func TestCallsFromAnotherLayoutAreRefused(t *testing.T) {
 		`partition_count is "99"`:                func(c *cluster.Config) { c.Outbox.PartitionCount = 99 },
 		`outbox_set_count is "1", expected "2"`:  func(c *cluster.Config) { c.Outbox.Sets = c.Outbox.Sets[:1] },
 		`coordinators is "coordinator-0"`:        func(c *cluster.Config) { c.Coordinators = c.Coordinators[:1] },
-		`coordinators is "300 names with checksum`: func(c *cluster.Config) {
-			c.Coordinators = slices.Repeat([]*cluster.Node{{Name: strings.Repeat("c", 63)}}, 300)
+		`coordinators is "60 names with checksum`: func(c *cluster.Config) {
+			c.Coordinators = nil
+			for index := range 60 {
+				c.Coordinators = append(c.Coordinators, &cluster.Node{Name: fmt.Sprint(strings.Repeat("c", 60), index)})
+			}
 		},
 		`outbox_members is`: func(c *cluster.Config) { c.Outbox.Sets = []cluster.OutboxSet{c.Outbox.Sets[1], c.Outbox.Sets[0]} },
 	} {

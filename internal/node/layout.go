@@ -12,12 +12,16 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 const (
 	// maxMemberListBytes keeps the layout header small. A longer list of members is replaced by its checksum.
 	maxMemberListBytes  = 256
 	mismatchLogInterval = 10 * time.Second
+
+	coordinatorsKey  = "coordinators"
+	outboxMembersKey = "outbox_members"
 )
 
 // getLayoutCounts returns the numbers of partitions, outbox sets and shards.
@@ -35,12 +39,12 @@ func getLayoutCounts(config *cluster.Config) url.Values {
 // assemble generations or count majorities differently.
 func getLayout(config *cluster.Config) url.Values {
 	layout := getLayoutCounts(config)
-	layout.Set("coordinators", describeMembers(config.Coordinators))
+	layout.Set(coordinatorsKey, describeMembers(config.Coordinators))
 	var sets [][]*cluster.Node
 	for _, set := range config.Outbox.Sets {
 		sets = append(sets, set.Nodes)
 	}
-	layout.Set("outbox_members", describeMembers(sets...))
+	layout.Set(outboxMembersKey, describeMembers(sets...))
 	return layout
 }
 
@@ -64,12 +68,20 @@ func describeMembers(groups ...[]*cluster.Node) string {
 	return description
 }
 
-// checkLayout refuses a caller whose layoutHeader differs from the node's. Clients send none.
-func (n *Node) checkLayout(callerName, encoded string) error {
+// checkLayout refuses a caller whose layoutHeader differs from the node's. Clients send none. The files' lists of
+// members count only if comparesMembers is set, and only until the group has committed a view, which replaces them.
+func (n *Node) checkLayout(callerName, encoded string, comparesMembers bool) error {
 	if encoded == "" || encoded == n.encodedLayout {
 		return nil
 	}
 	expected := getLayout(n.Config)
+	members := n.GetMembers()
+	if !comparesMembers || !members.Coordinators.IsInitial() {
+		expected.Del(coordinatorsKey)
+	}
+	if !comparesMembers || slices.ContainsFunc(members.OutboxSets, func(set membership.View) bool { return !set.IsInitial() }) {
+		expected.Del(outboxMembersKey)
+	}
 	found, _ := url.ParseQuery(encoded) // A malformed setting is left out, and so differs.
 	var differences []string
 	for _, key := range slices.Sorted(maps.Keys(expected)) {
@@ -79,6 +91,11 @@ func (n *Node) checkLayout(callerName, encoded string) error {
 	}
 	if len(differences) == 0 {
 		return nil
+	}
+	if slices.ContainsFunc([]string{coordinatorsKey, outboxMembersKey}, func(key string) bool {
+		return expected.Has(key) && found.Get(key) != expected.Get(key)
+	}) {
+		differences = append(differences, "only genpin member changes the members")
 	}
 	caller := "the caller"
 	if callerName != "" {

@@ -28,7 +28,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
-	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/membership/membershippb"
 	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/timing"
 )
@@ -42,6 +42,10 @@ type Options struct {
 	Insecure bool
 	// UnsafeSkipMembers is passed on to the node's Raft groups; see package replication.
 	UnsafeSkipMembers []string
+	// IsJoining means that the cluster file has this node only because the node has added itself to it.
+	IsJoining bool
+	// Views, if set, are committed views that the node starts with.
+	Views *membershippb.MembershipViews
 	// FS defaults to the operating system's file system.
 	FS vfs.FS
 	// Network defaults to SystemNetwork.
@@ -54,7 +58,7 @@ type Options struct {
 
 // Node is one running member of a cluster.
 type Node struct {
-	// Dialer provides Dial and DialNode.
+	// Dialer provides Dial and DialNode, and GetMembers. The roles take members from that, never from Config.
 	*Dialer
 
 	Config *cluster.Config
@@ -62,8 +66,6 @@ type Node struct {
 	Spec   *cluster.Node
 	Name   string
 	Logger *slog.Logger
-	// Members has the outbox nodes and the coordinators. The roles take them from here, never from Config.
-	Members membership.Cluster
 	// Timing has the timeouts that depend on the network. They follow what Sites measures during Serve.
 	Timing timing.Profile
 	Sites  *SiteMonitor
@@ -93,6 +95,7 @@ type Node struct {
 	isServing      atomic.Bool
 	impairment     atomic.Pointer[error]
 	directoryLock  io.Closer
+	memberService  memberService
 
 	layoutRefusalLog rate.Sometimes
 }
@@ -111,7 +114,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		Config: config, Spec: spec, Name: name, Members: members, Timing: timing.NewProfile(),
+		Config: config, Spec: spec, Name: name, Timing: timing.NewProfile(),
 		FS:                cmp.Or(options.FS, vfs.Default),
 		Metrics:           prometheus.NewRegistry(),
 		UnsafeSkipMembers: options.UnsafeSkipMembers,
@@ -138,11 +141,22 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 			return nil, err
 		}
 	}
-	n.Dialer = newDialer(cmp.Or[Network](options.Network, SystemNetwork{}), config, name, n.credentials, n.Faults)
+	n.Dialer = newDialer(cmp.Or[Network](options.Network, SystemNetwork{}), config, members, name, n.credentials, n.Faults)
+	if n.Directory != "" {
+		n.loadViews()
+	}
+	if err := n.mergeViews(options.Views); err != nil {
+		n.Logger.Warn("ignoring the members that the cluster has sent", "error", err)
+	}
+	if err := n.checkSkippedMembers(); err != nil {
+		return nil, errors.Join(err, n.directoryLock.Close())
+	}
 	n.Sites = newSiteMonitor(n)
 	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	n.GRPC = n.newGRPCServer()
 	genpinv1.RegisterFormatServiceServer(n.GRPC, &n.formatGuard)
+	n.memberService.node = n
+	membershippb.RegisterMembershipServiceServer(n.GRPC, &n.memberService)
 	n.HTTP, n.JSON = n.newHTTPMuxes()
 	if config.FaultInjection {
 		faultpb.RegisterFaultServiceServer(n.GRPC, n.Faults)
@@ -151,11 +165,18 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	return n, nil
 }
 
-func checkOptions(config *cluster.Config, spec *cluster.Node, options Options) error {
-	for _, member := range options.UnsafeSkipMembers {
-		if other := config.FindNode(member); other == nil || other == spec || other.Role != spec.Role || other.Set != spec.Set {
-			return fmt.Errorf("member to skip %q is not another member of the Raft groups of node %q", member, spec.Name)
+func (n *Node) checkSkippedMembers() error {
+	for _, name := range n.UnsafeSkipMembers {
+		if name == n.Name || n.GetOwnView().FindByName(name).ID == 0 {
+			return fmt.Errorf("member to skip %q is not another member of the Raft groups of node %q", name, n.Name)
 		}
+	}
+	return nil
+}
+
+func checkOptions(config *cluster.Config, spec *cluster.Node, options Options) error {
+	if len(options.UnsafeSkipMembers) > 0 && !spec.Role.HasRaftGroups() {
+		return fmt.Errorf("node %q has no Raft groups, so it has no member to skip", spec.Name)
 	}
 	if options.Insecure || config.Security.TLSDirectory != "" {
 		return nil

@@ -42,6 +42,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	n.Logger.Info("listening", "role", n.Spec.Role, "address", grpcAddress, "http_address", httpAddress, "tls", n.credentials != nil)
 
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { n.maintainViews(ctx); return nil })
 	group.Go(func() error { n.Sites.run(ctx); return nil })
 	group.Go(func() error { return n.GRPC.Serve(n.Faults.WrapListener(grpcListener)) })
 	group.Go(func() error {

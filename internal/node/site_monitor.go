@@ -80,20 +80,22 @@ func (m *SiteMonitor) GetReach(view membership.View) leadership.Reach {
 }
 
 func (m *SiteMonitor) isMember() bool {
-	return m.node.Spec.Role == cluster.RoleOutbox || m.node.Spec.Role == cluster.RoleCoordinator
+	return m.node.Spec.Role.HasRaftGroups()
 }
 
 // listMembers returns the members of all Raft groups.
 func (m *SiteMonitor) listMembers() []membership.Member {
-	return append(m.node.Members.ListOutboxMembers(), m.node.Members.Coordinators.ListMembers()...)
+	members := m.node.GetMembers()
+	return append(members.ListOutboxMembers(), members.Coordinators.ListMembers()...)
 }
 
 // listTargets returns the nodes that this one may probe. Only members probe the sites that have no member.
 func (m *SiteMonitor) listTargets() []membership.Member {
 	targets := m.listMembers()
 	if m.isMember() {
+		targets = append(targets, m.node.GetMembers().ListGateways()...)
 		for _, spec := range m.node.Config.ListNodes() {
-			if spec.Role == cluster.RoleGateway || spec.Role == cluster.RoleStore {
+			if spec.Role == cluster.RoleStore {
 				targets = append(targets, membership.Member{Name: spec.Name, Address: spec.Address, Site: spec.Site})
 			}
 		}

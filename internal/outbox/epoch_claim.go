@@ -63,7 +63,7 @@ func (c *epochClaimer) claimForLeader(ctx context.Context, term uint64) {
 			return
 		}
 	}
-	members := m.node.Members.OutboxSets[0].ListNames()
+	members := m.node.GetMembers().OutboxSets[0].ListNames()
 	ownIndex := slices.Index(members, m.node.Name)
 	members = slices.Concat(members[ownIndex:], members[:ownIndex])
 	request := &outboxpb.ClaimEpochRequest{

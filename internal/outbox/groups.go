@@ -57,13 +57,15 @@ func newGroups(env *environment) (*groups, error) {
 	n := env.node
 	outbox := &n.Config.Outbox
 	host, err := replication.NewHost(replication.HostConfig{
-		Name: n.Name, Members: n.Members.OutboxSets[n.Spec.Set], FS: n.FS, Directory: n.Directory, Logger: n.Logger,
+		Name: n.Name, Members: n.GetOwnView(), FS: n.FS, Directory: n.Directory, Logger: n.Logger,
 		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, Timing: n.Timing,
-		GetReach: func() leadership.Reach { return n.Sites.GetReach(n.Members.OutboxSets[n.Spec.Set]) },
+		GetReach:  func() leadership.Reach { return n.Sites.GetReach(n.GetOwnView()) },
+		OnMembers: n.MergeOwnView, AreChangesEnabled: n.CanChangeMembers,
 	})
 	if err != nil {
 		return nil, err
 	}
+	n.AttachHost(host)
 	g := &groups{
 		node: env.node, options: env.options, router: env.router,
 		host: host, memberOrder: newMemberOrder(env),
@@ -71,7 +73,7 @@ func newGroups(env *environment) (*groups, error) {
 	usage, _ := n.FS.GetDiskUsage(n.Directory) // The diskMonitor reports an error.
 	// A set has its share of the live partitions, and at most also the sequencer and the bulk partition.
 	g.segmentBytes = computeSegmentBytes(usage.TotalBytes, (outbox.PartitionCount-1)/len(outbox.Sets)+3)
-	g.sequencerRoute = env.router.NewRoute("sequencer", n.Members.OutboxSets[0], 0)
+	g.sequencerRoute = env.router.NewRoute("sequencer", 0, 0)
 	logConfig := cutlog.Config{
 		OnFormatVersion: n.RaiseFormatVersion,
 		NodeName:        n.Name, Logger: n.Logger, Router: env.router, Route: g.sequencerRoute,
@@ -132,7 +134,7 @@ func (g *groups) addPartition(env *environment, index int) error {
 	if isBulk {
 		name = "bulk"
 	}
-	target := &partitionRoute{Route: g.router.NewRoute(name, g.node.Members.OutboxSets[set], index)}
+	target := &partitionRoute{Route: g.router.NewRoute(name, set, index)}
 	g.partitionRoutes = append(g.partitionRoutes, target)
 	if set != g.node.Spec.Set {
 		return nil
@@ -164,7 +166,7 @@ func (g *groups) listFeedPartitions() (partitions []feed.Partition) {
 // isLeaderWithFollowers reports whether this node leads the set's first partition and has a follower at its site.
 func (g *groups) isLeaderWithFollowers() bool {
 	first := g.livePartitions[0]
-	hasLocalPeer := slices.ContainsFunc(g.node.Members.OutboxSets[g.node.Spec.Set].ListMembers(), func(member membership.Member) bool {
+	hasLocalPeer := slices.ContainsFunc(g.node.GetOwnView().ListPreferredMembers(), func(member membership.Member) bool {
 		return member.Site == g.node.Spec.Site && member.Name != g.node.Name
 	})
 	return hasLocalPeer && first.group.GetTermState().IsLeader

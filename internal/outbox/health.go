@@ -61,6 +61,7 @@ func (m *healthMonitor) confirmHead(ctx context.Context, start time.Time) error 
 		return err
 	}
 	m.router.RecordContact(start)
+	m.node.ObserveHistory(head.GetHistoryId())
 	if err := m.feed.WaitForEntries(ctx, head.Cut); err != nil {
 		return err
 	}

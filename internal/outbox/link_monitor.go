@@ -20,17 +20,18 @@ const linkProbeInterval = 500 * time.Millisecond
 // monitorLinks reports this node's fitness to lead set 0. The sequencer's leader needs its peers, the coordinators
 // and every other set. The link to its peers shows a slow machine even if a coordinator runs on it.
 func (g *groups) monitorLinks(ctx context.Context) error {
-	members := g.node.Members
-	linkedNodes := [][]string{members.OutboxSets[0].ListPeerNames(g.node.Name), members.Coordinators.ListNames()}
-	for _, set := range members.OutboxSets[1:] {
-		linkedNodes = append(linkedNodes, set.ListNames())
-	}
 	// A probe may begin just before a failure, and the next one must time out. The margin is for the report.
 	timeout := g.node.Timing.GetPeerTimeout()
 	maxReportAge := max(linkProbeInterval, timeout) + timeout + g.node.Timing.Extend(100*time.Millisecond, 1)
 	// A node that has just started must not look fitter than one that knows of a failure.
-	g.host.SetLinks(measureLinks(len(linkedNodes), g.node.Timing, func(int) bool { return false }), maxReportAge)
-	for len(linkedNodes[0]) > 0 && ctx.Err() == nil {
+	g.host.SetLinks(measureLinks(len(g.listLinkedNodes()), g.node.Timing, func(int) bool { return false }), maxReportAge)
+	for ctx.Err() == nil {
+		_, changed := g.node.WatchMembers()
+		linkedNodes := g.listLinkedNodes()
+		if len(linkedNodes[0]) == 0 {
+			_ = wait.Receive(ctx, changed)
+			continue
+		}
 		due := wait.AfterAligned(linkProbeInterval)
 		g.host.SetLinks(measureLinks(len(linkedNodes), g.node.Timing, func(index int) bool {
 			return isAnyCallSuccessful(ctx, g.node, linkedNodes[index], timeout, router.ProbeNode)
@@ -39,6 +40,16 @@ func (g *groups) monitorLinks(ctx context.Context) error {
 		_ = wait.Receive(ctx, due)
 	}
 	return nil
+}
+
+// listLinkedNodes returns the nodes at the other end of each link.
+func (g *groups) listLinkedNodes() [][]string {
+	members := g.node.GetMembers()
+	linkedNodes := [][]string{members.OutboxSets[0].ListPeerNames(g.node.Name), members.Coordinators.ListNames()}
+	for _, set := range members.OutboxSets[1:] {
+		linkedNodes = append(linkedNodes, set.ListNames())
+	}
+	return linkedNodes
 }
 
 // measureLinks times probe for each link. It does so concurrently, so that it takes no longer with more sets.

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
@@ -15,7 +16,8 @@ import (
 const memberOrderCheckInterval = time.Second
 
 // memberOrder is the order of this set's members, in which nodes select the archive's writer and the preferred leaders by index.
-// It is the order of the cluster file until a peer reports another. See mergeMemberOrders.
+// It is the order of the cluster file until a peer reports another. See mergeMemberOrders. A committed view has the same
+// order on every node, and replaces it.
 type memberOrder struct {
 	node    *node.Node
 	router  *router.Router
@@ -28,7 +30,7 @@ type memberOrder struct {
 func newMemberOrder(env *environment) *memberOrder {
 	return &memberOrder{
 		node: env.node, router: env.router,
-		members: env.node.Members.OutboxSets[env.node.Spec.Set].ListNames(), changed: make(chan struct{}),
+		members: env.node.GetOwnView().ListNames(), changed: make(chan struct{}),
 	}
 }
 
@@ -40,10 +42,10 @@ func (o *memberOrder) watchMembers() (members []string, changed <-chan struct{})
 }
 
 // compareWithPeers merges the peers' orders into this node's, until it is sorted and so final. A peer reports the order that it uses,
-// so a node follows it even if the node with the other file is down.
+// so a node follows it even if the node with the other file is down. It then follows the committed views.
 func (o *memberOrder) compareWithPeers(ctx context.Context) error {
 	for ; ctx.Err() == nil; _ = wait.SleepAligned(ctx, memberOrderCheckInterval) {
-		if members, _ := o.watchMembers(); slices.IsSorted(members) {
+		if members, _ := o.watchMembers(); slices.IsSorted(members) || !o.node.GetOwnView().IsInitial() {
 			break
 		}
 		o.router.CallPeers(ctx, func(ctx context.Context, peer outboxpb.OutboxPeerServiceClient) {
@@ -52,7 +54,25 @@ func (o *memberOrder) compareWithPeers(ctx context.Context) error {
 			}
 		})
 	}
+	for ctx.Err() == nil {
+		members, changed := o.node.WatchMembers()
+		if view := members.OutboxSets[o.node.Spec.Set]; !view.IsInitial() {
+			o.adoptView(view)
+		}
+		_ = wait.Receive(ctx, changed)
+	}
 	return nil
+}
+
+func (o *memberOrder) adoptView(view membership.View) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	close(o.changed)
+	o.changed = make(chan struct{})
+	o.members = nil
+	for _, member := range view.ListPreferredMembers() {
+		o.members = append(o.members, member.Name)
+	}
 }
 
 func (o *memberOrder) mergePeerOrder(peerMembers []string) {

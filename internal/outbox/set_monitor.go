@@ -86,7 +86,7 @@ func (m *setMonitor) run(ctx context.Context) error {
 // watchSet counts each success from the start of its check, so that a slow answer does not delay the refusal.
 // A set serves only while it reaches set 0, so those nodes find it even if this node is cut from it.
 func (m *setMonitor) watchSet(ctx context.Context, index int) {
-	witnesses := m.node.Members.OutboxSets[0].ListPeerNames(m.node.Name)
+	witnesses := m.node.GetMembers().OutboxSets[0].ListPeerNames(m.node.Name)
 	for ctx.Err() == nil {
 		startTick := m.tickCount.Load()
 		due := wait.AfterAligned(confirmationInterval)
@@ -102,7 +102,7 @@ func (m *setMonitor) watchSet(ctx context.Context, index int) {
 func isSetServing(ctx context.Context, n *node.Node, index int, witnesses []string) bool {
 	ctx, cancel := context.WithTimeout(ctx, setCheckTimeout)
 	defer cancel()
-	members := n.Members.OutboxSets[index].ListNames()
+	members := n.GetMembers().OutboxSets[index].ListNames()
 	checkNode := func(name string) error {
 		if slices.Contains(members, name) {
 			return n.WaitUntilServing(ctx, name)

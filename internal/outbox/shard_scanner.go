@@ -55,7 +55,7 @@ func (s *shardScanner) scanRows(ctx context.Context, minGeneration uint64) error
 
 // findReplica returns a random one of the shard's replicas that have minGeneration, so that retries try others.
 func (s *shardScanner) findReplica(ctx context.Context, minGeneration uint64) (*genpinv1.ReplicaIdentity, error) {
-	for _, coordinator := range s.node.Members.Coordinators.ListMembers() {
+	for _, coordinator := range s.node.GetMembers().Coordinators.ListMembers() {
 		var candidates []*genpinv1.ReplicaIdentity
 		for _, replica := range s.listReplicas(ctx, coordinator.Name) {
 			identity := replica.Report.GetIdentity()

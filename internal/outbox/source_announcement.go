@@ -23,7 +23,7 @@ func announceSources(ctx context.Context, n *node.Node, head *outboxpb.Cut) erro
 	defer cancel()
 	var isAnnounced atomic.Bool
 	var calls sync.WaitGroup
-	for _, member := range n.Members.Coordinators.ListMembers() {
+	for _, member := range n.GetMembers().Coordinators.ListMembers() {
 		calls.Go(func() {
 			for ctx.Err() == nil {
 				response, _ := callAnnounceSources(ctx, n, member.Name, head.Generation)

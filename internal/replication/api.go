@@ -21,8 +21,13 @@ const MaxEntryBytes = 64 << 20
 type HostConfig struct {
 	// Name is this member's name and must be in Members.
 	Name string
-	// Members must give the same ids to the same names on every member and at every start.
+	// Members is the newest view that this member knows. Host.SetMembers supplies later ones.
 	Members membership.View
+	// OnMembers, if set, is called with each later view, from one goroutine.
+	OnMembers func(membership.View)
+	// AreChangesEnabled, if set, reports whether every member can read a configuration entry. Until then a leader
+	// appends none, so it demotes no silent voter. It must not block.
+	AreChangesEnabled func() bool
 	// FS and Directory locate the data: one subdirectory per group.
 	FS        vfs.FS
 	Directory string
@@ -81,7 +86,7 @@ type GroupConfig struct {
 // that waits for the applied index. The state must be empty when the group is added.
 type StateMachine interface {
 	// Apply applies a committed entry and returns the result for its proposer. Indexes increase,
-	// with a gap at each leader election. Apply may retain data and must not modify it.
+	// with a gap at each leader election and each configuration. Apply may retain data and must not modify it.
 	Apply(index uint64, data []byte) any
 	// Snapshot encodes the state after the last Apply, in at most MaxEntryBytes.
 	Snapshot() ([]byte, error)
@@ -90,8 +95,8 @@ type StateMachine interface {
 	Restore(index uint64, snapshot []byte) error
 }
 
-// Entry is a committed log entry. Data is empty for the entry that each new leader appends, and
-// must not be modified.
+// Entry is a committed log entry. Data is empty for the entry that each new leader appends and for a
+// configuration, and must not be modified.
 type Entry struct {
 	Index uint64
 	Data  []byte
@@ -123,10 +128,10 @@ type Status struct {
 	// Blocker is set if this member or a peer has a disk that needs an operator's attention. It says what to do.
 	Blocker string
 	// WaitingFor names the members whose responses or lost disks recovery is waiting for. A serving member waits for a silent
-	// guarantor while it must ignore a member that it hears.
+	// voter if there is no majority without it, and there would be one with the demoted member.
 	WaitingFor []string
-	// PairedWith names this member's guarantors, without which it takes part in no quorum.
-	PairedWith []string
+	// NonVoters names the members that a serving member knows to be demoted, or to have yet to join or leave.
+	NonVoters []string
 	// Unheard names the members from which a leader has accepted no Raft message for an election timeout.
 	Unheard []string
 	// The log holds the entries FirstIndex to LastIndex.

@@ -66,8 +66,8 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) error {
 	}
 	results := make([]any, len(entries))
 	for i, entry := range entries {
-		if len(entry.Data) > 0 {
-			results[i] = a.config.StateMachine.Apply(entry.GetIndex(), entry.Data)
+		if data := getApplicationData(entry); len(data) > 0 {
+			results[i] = a.config.StateMachine.Apply(entry.GetIndex(), data)
 		}
 	}
 	last := getEntryID(entries[len(entries)-1])

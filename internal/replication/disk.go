@@ -38,6 +38,8 @@ const (
 	recordSnapshot             // a snapshot of this log
 	recordReset                // a peer's snapshot, which replaces this log
 	recordCommitPoint
+	recordConfigurationEntry // an entry of configurationType
+	recordBaseConfiguration  // the configuration of the recordReset that follows, or of a log without entries
 )
 
 const recordPrefixBytes = 17
@@ -48,6 +50,8 @@ type record struct {
 	id   entryID
 	data []byte
 }
+
+func (r record) isEntry() bool { return r.kind == recordEntry || r.kind == recordConfigurationEntry }
 
 func decodeRecord(encoded []byte) (record, bool) {
 	if len(encoded) < recordPrefixBytes {
@@ -80,7 +84,7 @@ type storedSnapshot struct {
 type diskConfig struct {
 	fs        vfs.FS
 	directory string
-	// members is membership.View.ListNamesByID.
+	// members is membership.View.ListFounders.
 	members      []string
 	segmentBytes int
 }
@@ -93,9 +97,11 @@ type disk struct {
 	isDamaged bool
 	// damagedTerm is a lower bound of the quarantined log's term.
 	damagedTerm uint64
-	// pairing and trimmedTerms are stored in the checkpoint only. They belong to the writer.
-	pairing      pairing
-	trimmedTerms termIndex
+	// trimmedTerms is stored in the checkpoint only. It belongs to the writer, as do the configurations.
+	trimmedTerms   termIndex
+	configurations configurationIndex
+	// resetConfiguration is the latest recordBaseConfiguration. Release 1f8b8a7 wrote none, and had only the founders.
+	resetConfiguration configuration
 	// retainedPosition is the lowest position that the durable checkpoint refers to.
 	retainedPosition atomic.Uint64
 
@@ -111,7 +117,8 @@ type disk struct {
 }
 
 func openDisk(config diskConfig) (*disk, error) {
-	d := &disk{diskConfig: config, terms: termIndex{{}}}
+	d := &disk{diskConfig: config, terms: termIndex{{}}, resetConfiguration: newFoundingConfiguration(config.members)}
+	d.configurations = configurationIndex{d.resetConfiguration}
 	if err := wal.CreateDirectory(d.fs, d.directory); err != nil {
 		return nil, err
 	}
@@ -194,7 +201,8 @@ func (d *disk) newCorruptionError(format string, arguments ...any) error {
 
 // newMemoryLog returns the view of the log that a new member starts from.
 func (d *disk) newMemoryLog() *memoryLog {
-	log := &memoryLog{terms: slices.Clone(d.terms), hardState: d.hardState, initialPairing: d.pairing, findChunkEnd: d.findChunkEnd}
+	log := &memoryLog{terms: slices.Clone(d.terms), hardState: d.hardState, findChunkEnd: d.findChunkEnd}
+	log.configurations = slices.Clone(d.configurations)
 	log.trimmedTerms, log.committed = d.trimmedTerms.getPrefix(d.terms.getBase()), d.committed
 	if d.committed.index == 0 && GetEpoch(d.terms.getLast().term) == 0 {
 		log.committed = inferCommitPoint(d.terms)
@@ -202,15 +210,11 @@ func (d *disk) newMemoryLog() *memoryLog {
 	for _, stored := range d.snapshots {
 		log.snapshotIndexes = append(log.snapshotIndexes, stored.index)
 	}
-	for index, name := range d.members {
-		if name != "" {
-			log.voters = append(log.voters, uint64(index+1))
-		}
-	}
 	return log
 }
 
 func (d *disk) indexRecord(position wal.Position, r record) error {
+	var err error
 	switch {
 	case r.kind == recordHardState:
 		d.hardState = hardState{term: r.id.term, vote: r.id.index}
@@ -218,14 +222,26 @@ func (d *disk) indexRecord(position wal.Position, r record) error {
 		d.committed = r.id
 	case r.kind == recordEntry && d.terms.canAppend(r.id.index):
 		d.indexEntry(position, r)
+		err = d.configurations.appendEntry(r.id, nil)
+	case r.kind == recordConfigurationEntry && d.terms.canAppend(r.id.index):
+		d.indexEntry(position, r)
+		err = d.configurations.appendEntry(r.id, r.data)
+	case r.kind == recordBaseConfiguration:
+		if d.resetConfiguration, err = unmarshalConfiguration(r.data); d.resetConfiguration.id.index == 0 {
+			d.configurations[0] = d.resetConfiguration
+		}
 	case r.kind == recordSnapshot && d.terms.contains(r.id):
 		d.snapshots, d.isExtentOpen = append(d.snapshots, storedSnapshot{r.id.index, position}), false
 	case r.kind == recordReset:
 		d.terms, d.extents, d.isExtentOpen = termIndex{r.id}, nil, false
 		d.snapshots = []storedSnapshot{{r.id.index, position}}
+		d.configurations = configurationIndex{d.resetConfiguration}
 	default:
 		return d.newCorruptionError("record of kind %d with index %d does not fit the log (%d, %d]",
 			r.kind, r.id.index, d.terms.getBase().index, d.terms.getLast().index)
+	}
+	if err != nil {
+		return d.newCorruptionError("record of kind %d with index %d: %v", r.kind, r.id.index, err)
 	}
 	return nil
 }
@@ -266,10 +282,6 @@ func (d *disk) write(requests []writeRequest) error {
 		trimIndex = max(trimIndex, request.trimIndex)
 		needsCheckpoint = needsCheckpoint || request.reset != nil || request.snapshot != nil || request.trimIndex != 0
 		endsRecovery = endsRecovery || request.endsRecovery
-		if request.pairing != nil && *request.pairing != d.pairing {
-			d.pairing = *request.pairing
-			needsCheckpoint = true
-		}
 	}
 	if err := d.writeRecords(records); err != nil {
 		return err
@@ -347,6 +359,7 @@ func (d *disk) trimIndex(index uint64) wal.Position {
 	defer d.mutex.Unlock()
 	if index > d.terms.getBase().index {
 		d.terms.trim(index)
+		d.configurations.trim(index)
 		d.extents = slices.Delete(d.extents, 0, d.findExtent(index+1))
 		d.snapshots = slices.DeleteFunc(d.snapshots, func(s storedSnapshot) bool { return s.index < index })
 	}
@@ -368,8 +381,10 @@ func (d *disk) saveCheckpoint(replayFrom wal.Position) error {
 	checkpoint := &replicationpb.ReplicationCheckpoint{
 		Members: d.members, ReplayPosition: uint64(replayFrom),
 		Term: d.hardState.term, Vote: d.hardState.vote, TermEnds: encodeTerms(d.terms),
-		Guarantors: uint64(d.pairing.guarantors), Dependents: uint64(d.pairing.dependents),
 		Committed: encodeEntryID(d.committed), TrimmedTermEnds: encodeTerms(d.trimmedTerms),
+	}
+	for _, stored := range d.configurations {
+		checkpoint.Configurations = append(checkpoint.Configurations, stored.encode())
 	}
 	d.mutex.Lock() // Readers add seek points to the extents.
 	for _, e := range d.extents {
@@ -387,6 +402,13 @@ func (d *disk) saveCheckpoint(replayFrom wal.Position) error {
 		return err
 	}
 	return wal.WriteFile(d.fs, d.fs.PathJoin(d.directory, checkpointFileName), data)
+}
+
+// isLogEmpty reports whether the write-ahead log opens, and has no record.
+func (d *disk) isLogEmpty() bool {
+	options := wal.Options{SegmentBytes: d.segmentBytes}
+	log, err := wal.Open(d.fs, d.fs.PathJoin(d.directory, logDirectoryName), options, func(wal.Position, []byte) error { return errEndScan })
+	return err == nil && log.Close() == nil
 }
 
 // loadCheckpoint creates the first checkpoint if the directory is new.
@@ -407,11 +429,22 @@ func (d *disk) loadCheckpoint() (replayFrom wal.Position, err error) {
 		return 0, d.newCorruptionError("the checkpoint file cannot be decoded")
 	}
 	if !slices.Equal(checkpoint.Members, d.members) {
-		return 0, fmt.Errorf("%s was created for members %q, but the configuration has %q", d.directory, checkpoint.Members, d.members)
+		// A joining member may learn the founders only after its first start.
+		if checkpoint.ReplayPosition == 0 && d.isLogEmpty() {
+			return 0, d.saveCheckpoint(0)
+		}
+		return 0, fmt.Errorf("%s was created for members %q, but the configuration has %q; "+
+			"put the list back, and change it with genpin member", d.directory, checkpoint.Members, d.members)
 	}
 	d.hardState, d.terms = hardState{checkpoint.Term, checkpoint.Vote}, decodeTerms(checkpoint.TermEnds)
 	d.committed, d.trimmedTerms = decodeEntryID(checkpoint.Committed), decodeTerms(checkpoint.TrimmedTermEnds)
-	d.pairing = pairing{guarantors: memberSet(checkpoint.Guarantors), dependents: memberSet(checkpoint.Dependents)}
+	for index, encoded := range checkpoint.Configurations {
+		stored, err := decodeConfiguration(encoded)
+		if err != nil {
+			return 0, d.newCorruptionError("the checkpoint file: %v", err)
+		}
+		d.configurations = append(d.configurations[:index], stored)
+	}
 	for _, e := range checkpoint.Extents {
 		d.extents = append(d.extents, extent{e.FirstIndex, e.LastIndex, wal.Position(e.FirstPosition), wal.Position(e.LastPosition), e.Bytes, nil})
 	}

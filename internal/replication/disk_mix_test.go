@@ -188,12 +188,12 @@ func TestRunningMemberIgnoresAForeignMajority(t *testing.T) {
 		for _, n := range s.nodes[1:] {
 			s.attachDisk(n, sets[foreignDisk])
 		}
-		s.runSteps(pairingSteps)
+		s.runSteps(demotionSteps)
 		require.False(t, canRepairLog(), "the scrub must not discard the only copy of this history")
 		require.True(t, HasKeptMajority(2, GetEpoch(s.nodes[0].applied.term)))
 		requireHistory(t, s.nodes[0], sets[rightDisk])
 		requireHistory(t, s.nodes[1], sets[foreignDisk])
-		require.Zero(t, s.nodes[0].disk.pairing)
+		require.Len(t, s.nodes[0].disk.configurations, 1)
 		require.Equal(t, []uint64{1, 2, 3}, s.nodes[0].member.getVerdict().conflicting)
 	}
 }

@@ -69,7 +69,11 @@ func (d *disk) loadEntries(entries []*raftpb.Entry) ([]*raftpb.Entry, error) {
 			if r.id != getEntryID(placeholder) {
 				return d.newCorruptionError("found entry %v, expected %v", r.id, getEntryID(placeholder))
 			}
-			loaded = append(loaded, &raftpb.Entry{Term: placeholder.Term, Index: placeholder.Index, Data: r.data})
+			entry := &raftpb.Entry{Term: placeholder.Term, Index: placeholder.Index, Data: r.data}
+			if r.kind == recordConfigurationEntry {
+				entry.Type = configurationType.Enum()
+			}
+			loaded = append(loaded, entry)
 			return nil
 		})
 		if err != nil {
@@ -100,7 +104,7 @@ func (d *disk) scanExtent(e extent, first, last uint64, visit func(record) error
 	}
 	err := d.log.Scan(from, to, func(position wal.Position, encoded []byte) error {
 		r, _ := decodeRecord(encoded)
-		if r.kind != recordEntry {
+		if !r.isEntry() {
 			return nil
 		}
 		// A large entry gets its own point, so that the reads of its predecessors end before it.

@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"math/bits"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 const (
@@ -27,6 +29,9 @@ type electionState struct {
 	leader         uint64
 	lastLeader     uint64
 	lastLeaderTerm uint64
+	// leadershipTick is when this member last became the leader, and firstIndex the entry that began that term.
+	leadershipTick uint64
+	firstIndex     uint64
 	campaignTick   uint64
 	// handoverTerm is that of the latest campaign which a leader has requested.
 	handoverTerm uint64
@@ -37,7 +42,7 @@ type electionState struct {
 }
 
 // getRank orders the candidates: the preferred leader first, the last leader not counted, and last a member that is
-// impaired or less fit than the last leader.
+// impaired, less fit than the last leader, joining or leaving.
 func (m *member) getRank() (rank uint64) {
 	fitness := m.election.fitness
 	leaderFitness := m.peers[m.election.lastLeader].fitness
@@ -45,14 +50,14 @@ func (m *member) getRank() (rank uint64) {
 	leaderFitness.Reach = fitness.Reach
 	hasLeaderReport := m.election.lastLeader != raft.None && m.election.lastLeader != m.id
 	isLessFit := hasLeaderReport && fitness.FindDefect(leaderFitness) != leadership.NoDefect
-	if fitness.IsImpaired || isLessFit {
-		rank = uint64(len(m.log.voters))
+	if fitness.IsImpaired || isLessFit || m.view.FindByID(m.id).State != membership.StateActive {
+		rank = uint64(m.configuration.voters.countMembers())
 	}
 	if m.id == m.election.preferredLeader {
 		return rank
 	}
-	for _, peer := range m.log.voters {
-		if peer != m.election.lastLeader && (peer < m.id || peer == m.election.preferredLeader) {
+	for rest := m.configuration.voters; rest != 0; rest &= rest - 1 {
+		if peer := uint64(bits.TrailingZeros64(uint64(rest))); peer != m.election.lastLeader && (peer < m.id || peer == m.election.preferredLeader) {
 			rank++
 		}
 	}
@@ -98,6 +103,10 @@ func (m *member) observeSoftState(state *raft.SoftState) {
 	wasLeader := m.election.isLeader
 	m.election.leader, m.election.isLeader = state.Lead, state.RaftState == raft.StateLeader
 	m.handover = handoverState{}
+	if m.election.isLeader && !wasLeader {
+		m.election.leadershipTick = m.tickCount
+		m.election.firstIndex = m.log.terms.getLast().index
+	}
 	if state.Lead != raft.None {
 		m.election.lastLeader, m.election.lastLeaderTerm = state.Lead, m.log.hardState.term
 	}
@@ -118,6 +127,10 @@ func (m *member) tickElection() {
 	}
 	if m.tickCount >= m.election.campaignTick {
 		m.resetElectionTimer()
-		_ = m.node.Campaign()
+		if m.configuration.voters.contains(m.id) {
+			_ = m.node.Campaign()
+		} else {
+			_ = m.node.ForgetLeader()
+		}
 	}
 }

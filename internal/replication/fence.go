@@ -15,10 +15,10 @@ import "go.etcd.io/raft/v3/raftpb"
 // fenceTermDistance is added to the highest reported term. One term above that may have an unheard candidate.
 const fenceTermDistance = 2
 
-// needsFence reports whether a member is skipped, and the remaining peers are a majority. Without such a majority, the
+// needsFence reports whether a voter is skipped, and every quorum has one of the remaining peers. Otherwise the
 // skipped members and this one can have decided alone, and nothing but this member's own disk protects that.
 func (r *recovery) needsFence() bool {
-	return len(r.peers) < r.memberCount-1 && len(r.peers) > r.memberCount/2
+	return r.electorate.getVoters()&r.skipped != 0 && r.electorate.intersectsEveryQuorum(^r.skipped.addMember(r.id))
 }
 
 // isFenced reports whether every usable report has reached fenceTerm, which it sets at its first call.
@@ -41,8 +41,8 @@ type preVote struct{ term, incarnation uint64 }
 
 // admitVote records a granted pre-vote. It returns false for a granted vote that must not count.
 func (m *member) admitVote(incoming message) bool {
-	voterCount := len(m.log.voters)
-	canBeFenced := voterCount-2 > voterCount/2
+	// With fewer voters, a skipped and a recovering one are a majority.
+	canBeFenced := m.configuration.voters.getQuorumSize() > 2
 	if !canBeFenced || incoming.raft.GetReject() {
 		return true
 	}

@@ -23,7 +23,7 @@ func (s *simulation) runWithFilter(isDelivered func(message) bool, isDone func()
 	for deadline := s.step + maxFinalSteps; !isDone(); s.runStep() {
 		s.require(s.step < deadline, "the condition is not reached")
 		s.packets[s.step+1] = slices.DeleteFunc(s.packets[s.step+1], func(p packet) bool {
-			incoming, err := decodeMessage(p.data, p.from, p.to, s.voters)
+			incoming, err := decodeMessage(p.data, p.from, p.to, &s.founding)
 			s.requireNoError(err)
 			return !isDelivered(incoming)
 		})
@@ -77,7 +77,7 @@ func TestSkippedLeaderCannotUseAForgottenAcknowledgement(t *testing.T) {
 
 	s.runPartition(6*stepsPerTick, leader, c)
 	require.Less(t, leader.member.commitIndex, proposed.index)
-	s.runPartition(pairingSteps, a, b, d)
+	s.runPartition(demotionSteps, a, b, d)
 	s.runUntilAllApply(s.maxCommitIndex + 10)
 }
 
@@ -121,7 +121,7 @@ func TestTwoRecoveringMembersFenceASkippedOne(t *testing.T) {
 		s.startNode(n)
 		n.member.skipPeer(nodes[0].id)
 	}
-	s.runSteps(pairingSteps)
+	s.runSteps(demotionSteps)
 	s.requireProgress(t, nodes[1:]...)
 }
 
@@ -132,7 +132,7 @@ func (s *simulation) skipSilentMembers(n *simulatedNode) {
 	}
 	for _, peer := range s.nodes {
 		isAwaitedAlone := slices.Equal(n.member.listAwaitedPeers(), []uint64{peer.id})
-		if isAwaitedAlone && n.member.canSkipPeer(peer.id) && s.countLostMembers(peer) <= len(s.nodes)/2 {
+		if isAwaitedAlone && n.member.canSkipPeer(peer.id) && s.countLostMembers(peer) <= countToleratedLosses(s.view) {
 			n.member.skipPeer(peer.id)
 			n.skipped = n.skipped.addMember(peer.id)
 		}
@@ -168,7 +168,7 @@ func TestSkippedCandidateOfAnUnseenEpochIsNotElected(t *testing.T) {
 	s, nodes := newGroupOfFive()
 	a, candidate, b, c, d := nodes[0], nodes[1], nodes[2], nodes[3], nodes[4]
 	// Every member forgets the leader.
-	endStep := s.step + pairingSteps/4
+	endStep := s.step + demotionSteps/4
 	s.runWithFilter(func(m message) bool { return m.kind != kindRaft }, func() bool { return s.step == endStep })
 	candidate.member.raiseTerm(candidate.member.log.hardState.term + termsPerEpoch)
 	candidate.member.processReady()
@@ -197,7 +197,7 @@ func TestSkippedCandidateOfAnUnseenEpochIsNotElected(t *testing.T) {
 	s.recoverEmptyWithout(c, candidate)
 
 	commitIndex := s.maxCommitIndex
-	s.runPartition(pairingSteps, a, b, c)
+	s.runPartition(demotionSteps, a, b, c)
 	require.Greater(t, s.maxCommitIndex, commitIndex)
 	request.to = d.id
 	request.raft.To = &d.id

@@ -61,9 +61,10 @@ func decodeFitness(wire *replicationpb.ReplicationMessage) leadership.Fitness {
 // SetPreferredLeader makes this member, while it leads, transfer leadership to member once that is
 // caught up, unless it is less fit. The members must not name each other; "" clears it.
 func (g *Group) SetPreferredLeader(member string) error {
-	id := g.host.config.Members.FindByName(member).ID
-	if id == 0 && member != "" {
-		return fmt.Errorf("preferred leader %q is not one of the members %q", member, g.host.listNames(g.host.voters))
+	view := g.host.getView()
+	id := view.FindByName(member).ID
+	if id == 0 && member != "" && view.FindRemoved(member).ID == 0 {
+		return fmt.Errorf("preferred leader %q is not one of the members %q", member, view.ListNames())
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -84,7 +85,8 @@ func (g *Group) CanPrefer(member string) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	m := g.getServingMember()
-	return m != nil && m.peers[g.host.config.Members.FindByName(member).ID].fitness.CanReplace(m.election.fitness)
+	id := g.host.getView().FindByName(member).ID
+	return m != nil && m.getSuccessors().contains(id) && m.peers[id].fitness.CanReplace(m.election.fitness)
 }
 
 func (g *Group) logHandover(successor uint64, defect leadership.Defect) {

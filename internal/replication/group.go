@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,7 +25,7 @@ type Group struct {
 	// laneIndex selects the group's queue in each link.
 	laneIndex int
 
-	termState    atomic.Uint64
+	quorumState  atomic.Pointer[quorumState]
 	appliedIndex atomic.Uint64
 	wakeWriter   chan struct{}
 	wakeApplier  chan struct{}
@@ -63,6 +62,7 @@ type incarnation struct {
 
 	notifiedCommitIndex uint64
 	notifiedReadNumber  uint64
+	loggedConfiguration entryID
 }
 
 // waitForSignal releases g.mutex while it waits.
@@ -101,7 +101,7 @@ func (g *Group) run(ctx context.Context) error {
 		g.readsChanged.Notify()
 	}()
 	hostConfig := g.host.config
-	config := diskConfig{hostConfig.FS, hostConfig.FS.PathJoin(hostConfig.Directory, g.config.Name), hostConfig.Members.ListNamesByID(), g.config.SegmentBytes}
+	config := diskConfig{hostConfig.FS, hostConfig.FS.PathJoin(hostConfig.Directory, g.config.Name), hostConfig.Members.ListFounders(), g.config.SegmentBytes}
 	var readFailures readFailureCounter
 	for skipped := hostConfig.UnsafeSkipMembers; ; skipped = nil {
 		err := g.runIncarnation(ctx, config, skipped)
@@ -110,10 +110,10 @@ func (g *Group) run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case isCorrupt && len(g.host.voters) > 1:
+		case isCorrupt && g.host.getView().CountMembers() > 1:
 			g.logger.Error("the log is corrupt; copying it from a peer", "error", err)
 			err = quarantineDisk(config)
-		case errors.Is(err, errLogShortened):
+		case errors.Is(err, errLogShortened), errors.Is(err, errLogOutdated):
 			g.logger.Warn("repeating recovery", "error", err)
 			err = nil
 		}
@@ -137,14 +137,16 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	log := d.newMemoryLog()
-	recoveryPeers := slices.DeleteFunc(slices.Clone(log.voters), func(id uint64) bool {
-		return id == g.host.id || slices.Contains(skipped, g.host.getName(id))
-	})
+	view := g.host.getView()
+	var skippedIDs memberSet
+	for _, name := range skipped {
+		skippedIDs = skippedIDs.addMember(view.FindByName(name).ID)
+	}
 	g.mutex.Lock()
 	applied := entryID{g.appliedTerm, g.appliedIndex.Load()}
 	g.mutex.Unlock()
 	current := &incarnation{disk: d, fail: fail, member: newMember(memberConfig{
-		id: g.host.id, incarnation: rand.Uint64() | 1, recoveryPeers: recoveryPeers,
+		id: g.host.id, incarnation: rand.Uint64() | 1, view: view, skipped: skippedIDs,
 		isDamaged: d.isDamaged, damagedTerm: d.damagedTerm, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
 		defersCommitNotices: g.config.DefersCommitNotices, failsOverQuickly: g.host.config.FailsOverQuickly,
 		silenceTicks: defaultSilenceTicks, resumesFromMinority: g.config.ResumesFromMinority, usesReserve: g.config.UsesReserve, applied: applied,
@@ -184,17 +186,10 @@ func (g *Group) runWriter(ctx context.Context, current *incarnation) error {
 			continue
 		}
 		retainedPosition := current.disk.retainedPosition.Load()
-		previousPairing := current.disk.pairing
 		if err := current.disk.write(requests); err != nil {
 			return err
 		}
 		g.stepMember((*member).completeWrite)
-		if current.disk.pairing.dependents&^previousPairing.dependents != 0 {
-			g.logger.Info("a peer can now restart without the silent member")
-		}
-		if previousPairing.guarantors != 0 && current.disk.pairing.guarantors == 0 {
-			g.logger.Info("the pairing has ended")
-		}
 		if current.disk.retainedPosition.Load() != retainedPosition {
 			wait.Notify(g.wakeRemover)
 		}
@@ -233,9 +228,21 @@ func (g *Group) getServingMember() *member {
 	return g.current.member
 }
 
+// exchangeView gives the member and the Host the newer of their views.
+func (g *Group) exchangeView(m *member) {
+	if view := g.host.view.Load(); view.GetVersion() > m.view.GetVersion() {
+		m.setView(*view)
+	} else if view.GetVersion() < m.view.GetVersion() {
+		g.host.SetMembers(m.view)
+	}
+}
+
 // publishOutput acts on the member's output. It requires g.mutex.
 func (g *Group) publishOutput() {
-	// The term must be visible to GetTermState before a vote in it can leave.
+	if g.current != nil {
+		g.exchangeView(g.current.member)
+	}
+	// The term and the voters must be visible to GetTermState before a vote or a commit can leave.
 	g.publishLeadership()
 	g.abandonProposals()
 	current := g.current
@@ -249,11 +256,15 @@ func (g *Group) publishOutput() {
 	}
 	m.allowedTrimIndex, m.election.preferredLeader = g.allowedTrimIndex, g.preferredLeader
 	m.diskSpace = g.host.getDiskSpace()
+	m.areChangesEnabled = g.host.areChangesEnabled.Load()
+	g.logConfiguration(current)
 	m.election.fitness = g.host.getFitness()
 	m.tickInterval = g.host.getTickInterval()
 	m.election.maxReportAge = g.host.linkReport.Load().maxAge
 	for _, outgoing := range m.outgoing {
-		g.host.links[outgoing.to].enqueue(g, current, outgoing)
+		if l := g.host.links[outgoing.to].Load(); l != nil {
+			l.enqueue(g, current, outgoing)
+		}
 	}
 	clear(m.outgoing)
 	m.outgoing = m.outgoing[:0]

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 const (
@@ -23,7 +24,7 @@ const (
 
 // handoverState is what a leader needs to hand over. It is reset whenever the leadership changes.
 type handoverState struct {
-	// followers are in the order of their ids. caughtUpTickCounts has the same indexes.
+	// followers are the active voters, in the order of their ids. caughtUpTickCounts has the same indexes.
 	followers          []leadership.Follower
 	caughtUpTickCounts []int
 	ownMatchIndex      uint64
@@ -42,9 +43,12 @@ func (m *member) transferLeadership() {
 	if isAbandoned {
 		h.isTransferring = false
 	}
-	m.observeFollowers()
+	fitness := m.election.fitness
+	isLeaving := m.view.FindByID(m.id).State == membership.StateLeaving
+	fitness.IsImpaired = fitness.IsImpaired || isLeaving
+	m.observeFollowers(fitness)
 	target, defect := leadership.SelectLeader(leadership.Leader{
-		ID: m.id, Fitness: m.election.fitness, MatchIndex: h.ownMatchIndex, PreferredID: m.election.preferredLeader,
+		ID: m.id, Fitness: fitness, MatchIndex: h.ownMatchIndex, PreferredID: m.election.preferredLeader,
 		MaxReportAge:  m.election.maxReportAge,
 		IsDiskStalled: len(m.writes.active) > 0 && m.tickCount-m.writes.startTick > stalledWriteTicks,
 	}, h.followers)
@@ -57,35 +61,34 @@ func (m *member) transferLeadership() {
 	h.nextTransferTick = m.tickCount + transferIntervalTicks
 	if !isRepetition {
 		h.lastRepetitionTick = m.tickCount + repeatedTransferTicks
-		if defect != leadership.NoDefect {
+		if defect != leadership.NoDefect && !isLeaving {
 			m.logHandover(target, defect)
 		}
 	}
 	m.node.TransferLeader(target)
 }
 
-func (m *member) observeFollowers() {
+func (m *member) observeFollowers(ownFitness leadership.Fitness) {
 	h := &m.handover
 	if h.followers == nil {
-		for _, id := range m.log.voters {
-			if id != m.id {
-				h.followers = append(h.followers, leadership.Follower{ID: id})
-			}
+		h.followers = []leadership.Follower{}
+		for _, id := range m.getSuccessors().listIDs() {
+			h.followers = append(h.followers, leadership.Follower{ID: id})
 		}
 		h.caughtUpTickCounts = make([]int, len(h.followers))
 	}
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id == m.id {
 			h.ownMatchIndex = progress.Match
-		} else {
-			m.observeFollower(slices.IndexFunc(h.followers, func(f leadership.Follower) bool { return f.ID == id }), progress.Match)
+		} else if index := slices.IndexFunc(h.followers, func(f leadership.Follower) bool { return f.ID == id }); index >= 0 {
+			m.observeFollower(index, progress.Match, ownFitness)
 		}
 	})
 	copy(h.pastCommitIndexes[1:], h.pastCommitIndexes[:])
 	h.pastCommitIndexes[0] = m.commitIndex
 }
 
-func (m *member) observeFollower(index int, matchIndex uint64) {
+func (m *member) observeFollower(index int, matchIndex uint64, ownFitness leadership.Fitness) {
 	h := &m.handover
 	follower := &h.followers[index]
 	peer := &m.peers[follower.ID]
@@ -104,9 +107,9 @@ func (m *member) observeFollower(index int, matchIndex uint64) {
 	follower.Fitness = peer.fitness
 	if !m.isResponsive(follower.ID) {
 		// An old report says nothing about a fault that has begun since.
-		follower.Fitness = m.election.fitness
+		follower.Fitness = ownFitness
 	}
-	follower.Observe(m.election.fitness, m.tickInterval)
+	follower.Observe(ownFitness, m.tickInterval)
 }
 
 // isResponsive reports whether Raft has had a message from peer within an election timeout.
@@ -114,6 +117,13 @@ func (m *member) isResponsive(peer uint64) bool {
 	return m.tickCount-m.peers[peer].lastMessageTick <= electionTicks
 }
 
+// getSuccessors returns the peers to which this member may hand over.
+func (m *member) getSuccessors() memberSet {
+	return m.configuration.voters.removeMember(m.id) & selectMembers(m.view, membership.StateActive)
+}
+
 func (m *member) hasSuccessor() bool {
-	return slices.ContainsFunc(m.peerIDs, func(id uint64) bool { return m.isResponsive(id) && !m.peers[id].fitness.IsImpaired })
+	return slices.ContainsFunc(m.getSuccessors().listIDs(), func(id uint64) bool {
+		return m.isResponsive(id) && !m.peers[id].fitness.IsImpaired
+	})
 }

@@ -38,11 +38,11 @@ func TestOnlyALinkThatIsCutForTheLeaderAloneMovesTheLeadership(t *testing.T) {
 	for _, n := range s.nodes {
 		n.member.election.fitness.Links.AddCutLink(0)
 	}
-	s.runSteps(pairingSteps)
+	s.runSteps(demotionSteps)
 	require.Len(t, s.leaders, 1)
 
 	leader.member.election.fitness.Links.AddCutLink(1)
-	s.runSteps(pairingSteps)
+	s.runSteps(demotionSteps)
 	require.NotSame(t, leader, s.findLeader())
 	require.Len(t, s.leaders, 2)
 }

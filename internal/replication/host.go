@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/replication/replicationpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -33,9 +34,18 @@ var groupNamePattern = regexp.MustCompile(`^[A-Za-z0-9_-]+$`)
 type Host struct {
 	config HostConfig
 	id     uint64
-	voters []uint64
-	// links is indexed by member id, and is nil for this member and for unused ids.
-	links []*link
+	// founding is the configuration of a peer that sends none.
+	founding configuration
+	// view is the newest committed view. viewChanged wakes followView.
+	view        atomic.Pointer[membership.View]
+	viewChanged chan struct{}
+	// links is indexed by member id, and has nil for this member and for unused ids. It follows view, and has reached
+	// linkedVersion.
+	links         [membership.MaxID + 1]atomic.Pointer[link]
+	linkedVersion atomic.Uint64
+	linksChanged  wait.Broadcast
+	// areChangesEnabled is the last result of HostConfig.AreChangesEnabled.
+	areChangesEnabled atomic.Bool
 
 	// groups is constant once started is closed.
 	groups     []*Group
@@ -57,17 +67,13 @@ func NewHost(config HostConfig) (*Host, error) {
 	}
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	h := &Host{
-		config: config, id: config.Members.FindByName(config.Name).ID, voters: config.Members.ListIDs(),
+		config: config, id: config.Members.FindByName(config.Name).ID,
+		founding: newFoundingConfiguration(config.Members.ListFounders()), viewChanged: make(chan struct{}, 1),
 		started: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	h.SetLinks(leadership.Links{}, 0)
 	h.reach.Store(&leadership.Reach{})
-	h.links = make([]*link, slices.Max(h.voters)+1)
-	for _, member := range config.Members.ListMembers() {
-		if member.ID != h.id {
-			h.links[member.ID] = newLink(h, member.Name)
-		}
-	}
+	h.view.Store(&config.Members)
 	if config.Registrar != nil {
 		replicationpb.RegisterReplicationServiceServer(config.Registrar, server{host: h})
 	}
@@ -114,6 +120,7 @@ func (h *Host) AddGroup(config GroupConfig) (*Group, error) {
 		config: config, host: h, logger: h.config.Logger.With("group", config.Name), laneIndex: len(h.groups),
 		wakeWriter: make(chan struct{}, 1), wakeApplier: make(chan struct{}, 1), wakeRemover: make(chan struct{}, 1),
 	}
+	g.quorumState.Store(&quorumState{})
 	h.groups = append(h.groups, g)
 	return g, nil
 }
@@ -127,8 +134,10 @@ func (h *Host) findGroup(name string) *Group {
 	return nil
 }
 
-// getName returns "" for raft.None.
-func (h *Host) getName(id uint64) string { return h.config.Members.FindByID(id).Name }
+// getName also names a member that only an outdated log or a newer view has.
+func (h *Host) getName(id uint64) string {
+	return cmp.Or(h.getView().GetName(id), fmt.Sprint("member with id ", id))
+}
 
 func (h *Host) listNames(ids []uint64) (names []string) {
 	for _, id := range ids {
@@ -148,12 +157,7 @@ func (h *Host) Run(ctx context.Context) error {
 	close(h.started)
 	defer close(h.stopped)
 	workers, ctx := errgroup.WithContext(ctx)
-	for _, l := range h.links {
-		if l != nil {
-			workers.Go(func() error { l.run(ctx); return nil })
-			workers.Go(func() error { l.bypass.run(ctx); return nil })
-		}
-	}
+	workers.Go(func() error { return h.followView(ctx) })
 	for _, g := range h.groups {
 		workers.Go(func() error { return g.run(ctx) })
 	}
@@ -172,6 +176,8 @@ func (h *Host) runTicker(ctx context.Context) {
 		if h.config.GetReach != nil {
 			h.reach.Store(new(h.config.GetReach()))
 		}
+		h.areChangesEnabled.Store(h.config.AreChangesEnabled == nil || h.config.AreChangesEnabled())
+		h.completeChanges()
 		for _, g := range h.groups {
 			g.stepMember(func(m *member) {
 				// Leaders take their ticks in batches, so that the heartbeats of all groups share a frame.

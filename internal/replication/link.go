@@ -39,6 +39,8 @@ type link struct {
 	peer       string
 	wakeSender chan struct{}
 	loaders    sync.WaitGroup
+	// stop ends the link and its bypass.
+	stop context.CancelFunc
 	// refusalLog is shared with bypass.
 	refusalLog *rate.Sometimes
 	// bypass is a second link to the peer, which repeats overdue heartbeats: on a slow network, those of this link wait
@@ -73,10 +75,15 @@ type partialMessage struct {
 	totalBytes int
 }
 
-func newLink(host *Host, peer string) *link {
+// startLink returns a link whose goroutines join running, and end with ctx or stop.
+func startLink(ctx context.Context, host *Host, peer string, running *sync.WaitGroup) *link {
+	ctx, stop := context.WithCancel(ctx)
 	refusalLog := &rate.Sometimes{Interval: refusalLogInterval}
 	bypass := &link{host: host, peer: peer, wakeSender: make(chan struct{}, 1), refusalLog: refusalLog}
-	return &link{host: host, peer: peer, wakeSender: make(chan struct{}, 1), refusalLog: refusalLog, bypass: bypass}
+	started := &link{host: host, peer: peer, wakeSender: make(chan struct{}, 1), refusalLog: refusalLog, bypass: bypass, stop: stop}
+	running.Go(func() { started.run(ctx) })
+	running.Go(func() { bypass.run(ctx) })
+	return started
 }
 
 func (l *link) enqueue(g *Group, current *incarnation, m message) {
@@ -176,9 +183,12 @@ func (l *link) runStream(ctx context.Context) error {
 	defer l.resetQueues(nil)
 
 	partials := make([]partialMessage, len(l.host.groups))
-	err = stream.Send(&replicationpb.ReplicationFrame{
-		Sender: l.host.config.Name, Members: l.host.config.Members.ListNamesByID(), Bypass: l.bypass == nil,
-	})
+	view := l.host.getView()
+	first := &replicationpb.ReplicationFrame{Sender: l.host.config.Name, Members: view.ListFounders(), Bypass: l.bypass == nil}
+	if !view.IsInitial() {
+		first.View = view.Encode()
+	}
+	err = stream.Send(first)
 	for err == nil {
 		if fragments := l.collectFragments(partials); len(fragments) > 0 {
 			err = stream.Send(&replicationpb.ReplicationFrame{Fragments: fragments, LowOnSpace: l.host.getDiskSpace() != SpaceSufficient})

@@ -107,7 +107,7 @@ func (m *member) isConflicting(peer uint64) bool {
 func (m *member) observeTerms(peer uint64, peerReport report) {
 	state := &m.peers[peer]
 	isCurrent := state.acceptedIncarnation == 0 || state.acceptedIncarnation == peerReport.incarnation
-	if isCurrent && hasConflict(m.getReportWithTerms(peer), peerReport) {
+	if isCurrent && hasConflict(m.getReportWithTerms(), peerReport) {
 		state.conflictingIncarnation = peerReport.incarnation
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	electionTicks = 12
 	// retryTicks separates retransmissions of recovery, identity and read requests.
 	retryTicks = 2
+	// pollTicks separates the requests that only show whether a peer runs.
+	pollTicks = 10
 
 	maxAppendMessageBytes = 512 << 10
 	maxInflightMessages   = 512
@@ -31,17 +34,21 @@ const (
 var (
 	// errLogShortened restarts recovery. Only UnsafeSkipMembers can cause it.
 	errLogShortened = errors.New("the leader counts on entries that this member does not have")
-	errDiverged     = errors.New("the most complete log of the group conflicts with this member's committed entries: a majority lost data")
-	errStateAhead   = errors.New("this process has applied entries that the group has lost; start it again")
+	// errLogOutdated restarts recovery, which then asks the members that it did not know.
+	errLogOutdated = errors.New("the group has members that this member's log has never had")
+	errDiverged    = errors.New("the most complete log of the group conflicts with this member's committed entries: a majority lost data")
+	errStateAhead  = errors.New("this process has applied entries that the group has lost; start it again")
 )
 
 type memberConfig struct {
 	id uint64
 	// incarnation is random and not zero. It also seeds nonces and election timeouts.
 	incarnation uint64
-	// recoveryPeers are the members that recovery waits for.
-	recoveryPeers []uint64
-	isDamaged     bool
+	// view is the newest committed view that the member knows.
+	view membership.View
+	// skipped are the members that recovery does not wait for.
+	skipped   memberSet
+	isDamaged bool
 	// damagedTerm is disk.damagedTerm.
 	damagedTerm uint64
 	// resumesFromMinority is GroupConfig.ResumesFromMinority.
@@ -56,7 +63,7 @@ type memberConfig struct {
 	defersCommitNotices bool
 	// failsOverQuickly is HostConfig.FailsOverQuickly.
 	failsOverQuickly bool
-	// silenceTicks is how long a peer must be silent before this member depends on the other one.
+	// silenceTicks is how long a peer must be silent before it is demoted, or may be skipped.
 	silenceTicks uint64
 	// tickInterval is HostConfig.TickInterval.
 	tickInterval time.Duration
@@ -86,21 +93,23 @@ type member struct {
 	// minimumTerm is the highest fence term that this incarnation has learned of before it started Raft.
 	minimumTerm uint64
 
-	tickCount   uint64
-	election    electionState
-	handover    handoverState
-	pairing     *pairingProtocol
-	contacts    *contacts
-	reads       readState
-	repairProbe repairProbe
+	tickCount     uint64
+	election      electionState
+	handover      handoverState
+	configuration configurationState
+	contacts      *contacts
+	reads         readState
+	repairProbe   repairProbe
 	// raftAppliedIndex is the index up to which Raft no longer reads the log in order to apply it.
-	raftAppliedIndex    uint64
-	allowedTrimIndex    uint64
-	diskSpace           DiskSpace
+	raftAppliedIndex uint64
+	allowedTrimIndex uint64
+	diskSpace        DiskSpace
+	// areChangesEnabled is the result of HostConfig.AreChangesEnabled.
+	areChangesEnabled   bool
 	lastAcknowledgement entryID
 	proposedData        [][]byte
-	// snapshotTerms came with the Raft message that is being processed.
-	snapshotTerms termIndex
+	// snapshotReport came with the last snapshot that Raft was given.
+	snapshotReport report
 }
 
 // peerState fences a peer's earlier incarnations: once the peer has begun recovery, nothing that
@@ -127,19 +136,17 @@ func newMember(config memberConfig, log *memoryLog) *member {
 	m := &member{
 		memberConfig: config,
 		log:          log,
-		peers:        make([]peerState, slices.Max(log.voters)+1),
+		peers:        make([]peerState, membership.MaxID+1),
 		random:       rand.New(rand.NewPCG(config.incarnation, config.id)),
 	}
 	m.contacts = newContacts(config.silenceTicks)
-	m.peerIDs = slices.DeleteFunc(slices.Clone(log.voters), func(id uint64) bool { return id == config.id })
-	m.pairing = newPairingProtocol(m, m.contacts, m.peerIDs, log.initialPairing, m.random.Uint64())
-	m.recovery = newRecovery(config.id, config.recoveryPeers, len(log.voters), m.random.Uint64())
+	m.recovery = newRecovery(config.id, config.skipped, m.random.Uint64())
 	if config.resumesFromMinority {
 		m.recovery.acceptedLosses = ^memberSet(0)
 	}
-	for _, peer := range log.voters {
-		m.peers[peer].identityNonce = m.random.Uint64()
-	}
+	log.ownID = config.id
+	m.adoptView(config.view)
+	m.recovery.completeRound(m.getReportWithTerms())
 	m.requestIdentities()
 	m.continueRecovery()
 	return m
@@ -147,20 +154,17 @@ func newMember(config memberConfig, log *memoryLog) *member {
 
 func (m *member) isServing() bool { return m.node != nil && m.err == nil }
 
-// isIgnored reports whether no Raft message may be exchanged with peer.
-func (m *member) isIgnored(peer uint64) bool {
-	return m.pairing.isIgnored(peer) || m.isConflicting(peer)
-}
-
 func (m *member) isOutOfSpace() bool { return m.diskSpace == SpaceExhausted && !m.usesReserve }
 
-// hasSpaceFor is always true for the empty entries with which leaders begin their terms.
+// hasSpaceFor is always true for configurations, and for the empty entries with which leaders begin their terms.
 func (m *member) hasSpaceFor(entries []*raftpb.Entry) bool {
-	return !m.isOutOfSpace() || sumEntryBytes(entries) == len(entries)*entryOverheadBytes
+	return !m.isOutOfSpace() || !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		return len(getApplicationData(entry)) > 0
+	})
 }
 
 func (m *member) startRaft() {
-	m.commitIndex = m.log.getNewestSnapshotIndex()
+	m.commitIndex = m.log.getInitialCommitIndex()
 	m.raftAppliedIndex = m.commitIndex
 	m.node, m.err = raft.NewRawNode(&raft.Config{
 		ID:                        m.id,
@@ -176,15 +180,21 @@ func (m *member) startRaft() {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
 		Logger:                    m.logger,
 	})
 	if m.err != nil {
 		return
 	}
+	m.configuration.skipped = m.recovery.skipped
+	m.configuration.consulted = m.recovery.getConsultedMembers()
 	m.recovery, m.isDamaged = nil, false
+	m.resetRaftMembers(m.log.getInitialVoters())
+	m.applyConfiguration()
 	m.election.lastLeaderTerm = m.log.hardState.term
 	m.raiseTerm(m.minimumTerm)
 	m.scheduleEarlyCampaign()
+	m.checkActiveMembers()
 }
 
 func (m *member) tick() {
@@ -197,12 +207,19 @@ func (m *member) tick() {
 	if m.recovery != nil {
 		m.recovery.tick(m.contacts)
 		if isRetryDue && m.recovery.phase == phaseCollecting {
+			m.recovery.completeRound(m.getReportWithTerms()) // The view may have changed.
 			m.continueRecovery()
 		}
 		return
 	}
 	m.tickElection()
-	m.pairing.tick()
+	if m.election.isLeader {
+		m.processReady()
+		m.reconfigure()
+	}
+	if m.tickCount%pollTicks == 0 {
+		m.pollPeers()
+	}
 	if isRetryDue {
 		m.sendReadRequest()
 	}
@@ -216,14 +233,24 @@ func (m *member) send(outgoing message) {
 	outgoing.fitness = m.election.fitness
 	if outgoing.raft.GetSnapshot() != nil {
 		outgoing.terms = m.log.trimmedTerms
+		outgoing.configuration = new(m.log.configurations[0])
 	}
 	m.outgoing = append(m.outgoing, outgoing)
 }
 
 func (m *member) requestIdentities() {
-	for _, peer := range m.log.voters {
-		if peer != m.id && m.peers[peer].acceptedIncarnation == 0 {
+	for _, peer := range m.peerIDs {
+		if m.peers[peer].acceptedIncarnation == 0 {
 			m.requestIdentity(peer)
+		}
+	}
+}
+
+// pollPeers keeps the status current while Raft's messages do not. The nonce matches no request for an identity.
+func (m *member) pollPeers() {
+	for _, peer := range m.peerIDs {
+		if m.election.leader == raft.None || m.isConflicting(peer) {
+			m.send(message{to: peer, kind: kindIdentityRequest})
 		}
 	}
 }
@@ -233,7 +260,7 @@ func (m *member) requestIdentity(peer uint64) {
 }
 
 func (m *member) receive(incoming message) {
-	if m.err != nil || m.writes.getRequestCount() > maxUnwrittenRequests {
+	if m.err != nil || m.writes.getRequestCount() > maxUnwrittenRequests || !m.configuration.members.contains(incoming.from) {
 		return
 	}
 	m.contacts.observeMessage(incoming.from)
@@ -242,7 +269,7 @@ func (m *member) receive(incoming message) {
 	case kindRaft:
 		if incoming.incarnation != peer.acceptedIncarnation {
 			m.requestIdentity(incoming.from)
-		} else if incoming.raft != nil && !m.isIgnored(incoming.from) {
+		} else if incoming.raft != nil && !m.isConflicting(incoming.from) {
 			m.acceptRaftMessage(incoming)
 		}
 	case kindIdentityRequest:
@@ -256,7 +283,7 @@ func (m *member) receive(incoming message) {
 	case kindReportRequest:
 		m.answerReportRequest(incoming)
 	case kindReportResponse:
-		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReportWithTerms(incoming.from)) {
+		if m.recovery != nil && m.recovery.addReport(incoming.from, incoming.nonce, incoming.report, m.getReportWithTerms()) {
 			m.continueRecovery()
 		}
 	case kindCopyRequest:
@@ -266,12 +293,9 @@ func (m *member) receive(incoming message) {
 			m.storeChunk(incoming)
 		}
 	case kindPairingRequest:
+		// The response releases a member of 1f8b8a7 that ignores the third one. It promises nothing.
 		if m.node != nil && !m.isConflicting(incoming.from) {
-			m.pairing.answerPoll(incoming)
-		}
-	case kindPairingResponse:
-		if !m.isConflicting(incoming.from) {
-			m.pairing.receivePollResponse(incoming)
+			m.send(message{to: incoming.from, kind: kindPairingResponse, nonce: incoming.nonce})
 		}
 	}
 	m.processReady()
@@ -288,7 +312,13 @@ func (m *member) acceptRaftMessage(incoming message) {
 	peer := &m.peers[incoming.from]
 	peer.lastMessageTick = m.tickCount
 	peer.fitness = incoming.fitness
-	m.snapshotTerms = incoming.terms
+	if incoming.raft.GetSnapshot() != nil {
+		m.snapshotReport = incoming.report
+	}
+	if incoming.raft.GetType() == raftpb.MsgPreVoteResp {
+		m.observeCommit(incoming.committed)
+		m.applyConfiguration()
+	}
 	if m.admitVote(incoming) {
 		m.receiveRaftMessage(incoming.raft)
 	}
@@ -318,6 +348,9 @@ func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 	if messageType == raftpb.MsgAppResp || messageType == raftpb.MsgHeartbeatResp {
 		m.peers[incoming.GetFrom()].unansweredCount = 0
 	}
+	if messageType == raftpb.MsgReadIndex && !m.canConfirmRead() {
+		return
+	}
 	if messageType == raftpb.MsgPreVote {
 		// Raft would grant it without learning the candidate's current term (fence.go).
 		m.raiseTerm(incoming.GetTerm() - 1)
@@ -338,11 +371,15 @@ func (m *member) canPropose(maxPendingBytes int) bool {
 // Raft would copy data while the group is locked, so it gets empty entries, and appendRaftOutput
 // fills those in before anything reads them.
 func (m *member) propose(data ...[]byte) (entryID, error) {
-	request := &raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(m.id)}
+	var entries []*raftpb.Entry
 	for range data {
-		request.Entries = append(request.Entries, &raftpb.Entry{})
+		entries = append(entries, &raftpb.Entry{})
 	}
-	if err := m.node.Step(request); err != nil {
+	return m.proposeEntries(entries, data)
+}
+
+func (m *member) proposeEntries(entries []*raftpb.Entry, data [][]byte) (entryID, error) {
+	if err := m.node.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(m.id), Entries: entries}); err != nil {
 		return entryID{}, err
 	}
 	m.proposedData = data
@@ -353,7 +390,10 @@ func (m *member) propose(data ...[]byte) (entryID, error) {
 // processReady moves Raft's output to the write queue and to outgoing. Every input ends with it, so
 // m.log always reflects everything that Raft has processed.
 func (m *member) processReady() {
-	for m.node != nil && m.node.HasReady() {
+	if m.node == nil {
+		return
+	}
+	for m.applyConfiguration(); m.node.HasReady(); m.applyConfiguration() {
 		ready := m.node.Ready()
 		// The storage messages come last but go first: later steps rely on an up-to-date m.log.
 		var responses []*raftpb.Message
@@ -372,6 +412,7 @@ func (m *member) processReady() {
 		if ready.SoftState != nil {
 			m.observeSoftState(ready.SoftState)
 		}
+		m.applyConfiguration()
 		m.observeReadStates(ready.ReadStates)
 		for _, response := range responses {
 			m.routeRaftMessage(response)
@@ -384,7 +425,10 @@ func (m *member) appendRaftOutput(output *raftpb.Message) {
 		output.Entries[len(output.Entries)-len(m.proposedData)+i].Data = data
 	}
 	m.proposedData = nil
-	request := newAppendRequest(convertRaftSnapshot(output.Snapshot), m.snapshotTerms, output.Entries)
+	request := newAppendRequest(convertRaftSnapshot(output.Snapshot), &m.snapshotReport, output.Entries)
+	if request.reset != nil {
+		m.resetRaftMembers(request.baseConfiguration.voters)
+	}
 	request.raftResponses = output.Responses
 	if state := (hardState{output.GetTerm(), output.GetVote()}); output.Term != nil && state != m.log.hardState {
 		request.hardState = &state
@@ -422,11 +466,13 @@ func (m *member) routeRaftMessage(output *raftpb.Message) {
 		if id := (entryID{output.GetTerm(), output.GetIndex()}); !output.GetReject() {
 			outgoing.isDeferrable, m.lastAcknowledgement = id == m.lastAcknowledgement, id
 		}
+	case raftpb.MsgPreVoteResp:
+		outgoing.committed, _ = m.log.terms.getID(m.getCommittedIndex())
 	case raftpb.MsgSnap:
 		// If the snapshot is lost, the follower rejects the next append, and Raft sends it again.
 		m.node.ReportSnapshot(output.GetTo(), raft.SnapshotFinish)
 	}
-	if !m.isIgnored(outgoing.to) {
+	if !m.isConflicting(outgoing.to) {
 		m.send(outgoing)
 	}
 }

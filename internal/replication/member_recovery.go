@@ -4,25 +4,30 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bilmora/genpin/internal/membership"
 )
 
-func (m *member) getReport(receiver uint64) report {
+func (m *member) getReportWithTerms() report {
 	last := m.log.terms.getLast()
+	latest := *m.log.configurations.getLatest()
+	latest.view = membership.View{}
 	return report{
-		term: max(m.log.hardState.term, last.term, m.minimumTerm), last: last, isDamaged: m.isDamaged, isServing: m.isServing(),
-		incarnation: m.incarnation, isEmpty: m.log.hardState.term == 0,
-		isDependent: m.pairing.isDependentOf(receiver), isGuarantor: m.pairing.isGuarantorOf(receiver),
+		incarnation: m.incarnation,
+		term:        max(m.log.hardState.term, last.term, m.minimumTerm),
+		last:        last,
+		terms:       m.log.getAllTerms(),
+		committed:   m.log.committed,
+		isEmpty:     m.log.hardState.term == 0,
+		isDamaged:   m.isDamaged,
+		isServing:   m.isServing(),
+		isLeader:    m.election.isLeader,
+		viewVersion: m.view.GetVersion(),
+
+		configuration:            &latest,
+		isConfigurationCommitted: latest.id.index <= m.getCommittedIndex(),
 	}
 }
-
-func (m *member) getReportWithTerms(receiver uint64) report {
-	own := m.getReport(receiver)
-	own.terms, own.committed = m.log.getAllTerms(), m.log.committed
-	return own
-}
-
-// getOwnReport returns what recovery knows of this member.
-func (m *member) getOwnReport() report { return m.getReportWithTerms(m.id) }
 
 // continueRecovery performs the step that the recovery phase calls for.
 func (m *member) continueRecovery() {
@@ -42,24 +47,22 @@ func (m *member) continueRecovery() {
 
 func (m *member) completeRecovery() {
 	r := m.recovery
-	own := m.getOwnReport()
+	own := m.getReportWithTerms()
 	if m.applied.index >= own.terms.getBase().index && !own.terms.contains(m.applied) {
 		m.err = errStateAhead
 		return
 	}
-	request := r.newFinalWrite(own, m.damagedTerm)
-	request.pairing = new(m.pairing.recoverState(r.listUsableReports()))
-	m.queueWrite(request)
+	m.queueWrite(r.newFinalWrite(own, m.damagedTerm))
 	for _, peer := range r.verdict.foreign {
 		m.observeTerms(peer, r.reports[peer])
 	}
 }
 
-// listAwaitedPeers returns the peers without whose response this member cannot recover, or cannot stop ignoring a peer that it hears.
+// listAwaitedPeers returns the peers without whose response this member cannot recover, or its group cannot elect a leader.
 func (m *member) listAwaitedPeers() []uint64 {
 	switch {
 	case m.recovery == nil:
-		return m.pairing.listAwaitedPeers()
+		return m.listBlockingVoters()
 	case m.recovery.verdict.isBlocked():
 		return m.recovery.listLostPeers()
 	default:
@@ -72,14 +75,15 @@ func (m *member) canSkipPeer(peer uint64) bool {
 	if m.recovery != nil {
 		return m.recovery.canSkipPeer(peer, m.contacts)
 	}
-	return slices.Contains(m.pairing.listAwaitedPeers(), peer)
+	return slices.Contains(m.listBlockingVoters(), peer)
 }
 
 // skipPeer ends every wait for peer, which an operator has declared lost.
 func (m *member) skipPeer(peer uint64) {
 	if m.recovery == nil {
-		m.pairing.skipPeer(peer)
-	} else if m.recovery.skipPeer(peer) {
+		m.configuration.skipped = m.configuration.skipped.addMember(peer)
+		m.processReady()
+	} else if m.recovery.skipPeer(peer, m.getReportWithTerms()) {
 		m.continueRecovery()
 	}
 }
@@ -87,7 +91,6 @@ func (m *member) skipPeer(peer uint64) {
 // answerReportRequest fences the requester's earlier incarnations, and reports everything that Raft
 // has processed, once that is durable.
 func (m *member) answerReportRequest(request message) {
-	m.pairing.forgetPendingGuarantee(request.from)
 	m.repairProbe.servingPeers = m.repairProbe.servingPeers.removeMember(request.from)
 	peer := &m.peers[request.from]
 	if peer.recoveringIncarnation != request.incarnation {
@@ -99,7 +102,7 @@ func (m *member) answerReportRequest(request message) {
 	}
 	if peer.pendingReportNonce != request.nonce {
 		peer.pendingReportNonce = request.nonce
-		m.queueWrite(writeRequest{response: &message{to: request.from, kind: kindReportResponse, nonce: request.nonce, report: m.getReportWithTerms(request.from)}})
+		m.queueWrite(writeRequest{response: &message{to: request.from, kind: kindReportResponse, nonce: request.nonce, report: m.getReportWithTerms()}})
 	}
 }
 
@@ -119,6 +122,9 @@ func (m *member) answerCopyRequest(request message) {
 		entries, _ := m.log.Entries(match+1, request.last.index+1, maxChunkBytes)
 		trimIndex := max(m.log.terms.getBase().index, min(m.allowedTrimIndex, m.raftAppliedIndex))
 		response.raft = &raftpb.Message{Index: &previous.index, LogTerm: &previous.term, Entries: entries, Commit: &trimIndex}
+		if match == 0 {
+			response.configuration = new(m.log.configurations[0])
+		}
 	}
 	m.send(response)
 }
@@ -126,7 +132,7 @@ func (m *member) answerCopyRequest(request message) {
 // freeSpaceForCopy discards what the source of a running copy makes unnecessary: the entries that it may trim, and a damaged log.
 func (m *member) freeSpaceForCopy(sourceTrimIndex uint64) {
 	m.trimLog(sourceTrimIndex)
-	if m.isDamaged && !m.recovery.needsDamagedLog(m.getOwnReport(), m.damagedTerm) {
+	if m.isDamaged && !m.recovery.needsDamagedLog(m.getReportWithTerms(), m.damagedTerm) {
 		m.queueWrite(writeRequest{removesDamagedLog: true})
 	}
 }
@@ -148,7 +154,11 @@ func (m *member) storeChunk(response message) {
 			m.recovery.copyTimeoutTicks = minCopyTimeoutTicks // The timeout repeats the request.
 			return
 		}
-		m.queueWrite(newAppendRequest(convertRaftSnapshot(chunk.GetSnapshot()), response.terms, chunk.Entries))
+		request := newAppendRequest(convertRaftSnapshot(chunk.GetSnapshot()), &response.report, chunk.Entries)
+		if chunk.GetIndex() == 0 {
+			request.baseConfiguration = response.configuration
+		}
+		m.queueWrite(request)
 		m.recovery.recordChunk(m.log.terms.getLast())
 	}
 	m.continueRecovery()

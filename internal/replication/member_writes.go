@@ -10,10 +10,11 @@ import (
 // earlier requests.
 type writeRequest struct {
 	hardState *hardState
-	pairing   *pairing
 	committed *entryID
 	// trimmedTerms accompanies reset and trimIndex.
 	trimmedTerms termIndex
+	// baseConfiguration accompanies reset, or applies to a log without entries.
+	baseConfiguration *configuration
 	// reset replaces the log, before entries are appended.
 	reset   *snapshot
 	entries []*raftpb.Entry
@@ -34,11 +35,18 @@ func (r *writeRequest) appendRecords(records []record) []record {
 	if r.hardState != nil {
 		records = append(records, record{kind: recordHardState, id: entryID{r.hardState.term, r.hardState.vote}})
 	}
+	if r.baseConfiguration != nil {
+		records = append(records, record{kind: recordBaseConfiguration, data: r.baseConfiguration.marshal()})
+	}
 	if r.reset != nil {
 		records = append(records, record{recordReset, r.reset.id, r.reset.data})
 	}
 	for _, entry := range r.entries {
-		records = append(records, record{recordEntry, getEntryID(entry), entry.Data})
+		kind := recordEntry
+		if entry.GetType() == configurationType {
+			kind = recordConfigurationEntry
+		}
+		records = append(records, record{kind, getEntryID(entry), entry.Data})
 	}
 	if r.snapshot != nil {
 		records = append(records, record{recordSnapshot, r.snapshot.id, r.snapshot.data})
@@ -50,8 +58,8 @@ func (r *writeRequest) appendRecords(records []record) []record {
 }
 
 func (r *writeRequest) changesDisk() bool {
-	return r.hardState != nil || r.pairing != nil || r.committed != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0 ||
-		r.removesDamagedLog
+	changesLog := r.baseConfiguration != nil || r.reset != nil || len(r.entries) > 0 || r.snapshot != nil || r.trimIndex != 0
+	return changesLog || r.hardState != nil || r.committed != nil || r.removesDamagedLog
 }
 
 func (r *writeRequest) getBytes() int {
@@ -91,6 +99,9 @@ func (m *member) queueWrite(request writeRequest) {
 	}
 	if request.trimmedTerms != nil {
 		m.log.trimmedTerms = request.trimmedTerms
+	}
+	if request.baseConfiguration != nil {
+		m.log.configurations = configurationIndex{*request.baseConfiguration}
 	}
 	if request.reset != nil {
 		m.log.reset(request.reset.id)
@@ -138,11 +149,12 @@ func (m *member) releaseResponses(request writeRequest) {
 	}
 }
 
-// newAppendRequest returns the request for entries after base, which may be nil. senderTerms are those of base's sender.
-func newAppendRequest(base *snapshot, senderTerms termIndex, entries []*raftpb.Entry) writeRequest {
+// newAppendRequest returns the request for entries after base, which may be nil. sender has what came with base.
+func newAppendRequest(base *snapshot, sender *report, entries []*raftpb.Entry) writeRequest {
 	request := writeRequest{reset: base, entries: entries}
 	if base != nil {
-		request.trimmedTerms = senderTerms.getPrefix(base.id)
+		request.trimmedTerms = sender.terms.getPrefix(base.id)
+		request.baseConfiguration = sender.configuration
 	}
 	return request
 }
@@ -166,6 +178,7 @@ func (m *member) trimLog(allowedIndex uint64) {
 	m.log.snapshotIndexes = m.log.snapshotIndexes[count-1:]
 	allTerms := m.log.getAllTerms()
 	m.log.terms.trim(m.log.snapshotIndexes[0])
+	m.log.configurations.trim(m.log.snapshotIndexes[0])
 	trimmedTerms := allTerms.getPrefix(m.log.terms.getBase())
 	m.queueWrite(writeRequest{trimIndex: m.log.snapshotIndexes[0], trimmedTerms: trimmedTerms})
 }

@@ -30,16 +30,16 @@ type snapshot struct {
 // memoryLog is the log as it will be once the queued writes are complete: every entry's term, and
 // the data of the newest entries. It implements raft.Storage and does no I/O.
 type memoryLog struct {
-	terms     termIndex
-	hardState hardState
-	// initialPairing is what the disk had when it was opened.
-	initialPairing pairing
+	terms          termIndex
+	hardState      hardState
+	configurations configurationIndex
+	// ownID is the member that has this log.
+	ownID uint64
 	// trimmedTerms ends with the base of terms, and committed is the commit point (log_identity.go).
 	trimmedTerms termIndex
 	committed    entryID
 	// snapshotIndexes lists the durable snapshots at or above the base, in ascending order.
 	snapshotIndexes []uint64
-	voters          []uint64
 
 	// cache is a suffix of the log that includes every entry that is not yet written.
 	cache      []cachedEntry
@@ -75,12 +75,22 @@ func (l *memoryLog) getNewestSnapshotIndex() uint64 {
 	return l.snapshotIndexes[len(l.snapshotIndexes)-1]
 }
 
+// getInitialCommitIndex returns the commit index with which Raft starts.
+func (l *memoryLog) getInitialCommitIndex() uint64 {
+	return max(l.getNewestSnapshotIndex(), l.configurations.getCommitFloor())
+}
+
+func (l *memoryLog) getInitialVoters() memberSet {
+	return l.configurations[l.configurations.find(l.getInitialCommitIndex())].voters
+}
+
 func (l *memoryLog) appendEntry(entry *raftpb.Entry, writeNumber uint64) {
 	for last := len(l.cache) - 1; last >= 0 && l.cache[last].entry.GetIndex() >= entry.GetIndex(); last-- {
 		l.cacheBytes -= getEntryBytes(l.cache[last].entry)
 		l.cache = l.cache[:last]
 	}
 	l.terms.appendEntry(getEntryID(entry))
+	_ = l.configurations.appendEntry(getEntryID(entry), getConfigurationData(entry)) // decodeMessage has checked the data.
 	l.cache = append(l.cache, cachedEntry{entry, writeNumber})
 	l.cacheBytes += getEntryBytes(entry)
 }
@@ -130,12 +140,12 @@ func (l *memoryLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error)
 	return entries, nil
 }
 
-// InitialState starts from the newest snapshot: the commit index is not stored, the leader supplies it.
-// That is safe only while the voters never change. Raft applies a configuration change when it learns of its commit,
-// so the commit index would have to cover every change that a later entry shows to be committed.
+// InitialState has a commit index that covers every configuration which a later one shows to be committed. A
+// configuration takes effect at its commit, so with the snapshot's index alone the member would campaign among voters
+// that are more than one change out of date, and whose majorities need not intersect the current ones.
 func (l *memoryLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	state := &raftpb.HardState{Term: new(l.hardState.term), Vote: new(l.hardState.vote), Commit: new(l.getNewestSnapshotIndex())}
-	return state, newConfState(l.voters), nil
+	state := &raftpb.HardState{Term: new(l.hardState.term), Vote: new(l.hardState.vote), Commit: new(l.getInitialCommitIndex())}
+	return state, newConfState(l.getInitialVoters(), l.ownID), nil
 }
 
 func (l *memoryLog) Term(index uint64) (uint64, error) {
@@ -154,17 +164,13 @@ func (l *memoryLog) LastIndex() (uint64, error)  { return l.terms.getLast().inde
 // Snapshot returns the base without its data, which encodeMessage loads. It is the oldest snapshot,
 // so that its receiver goes on to get every retained entry.
 func (l *memoryLog) Snapshot() (*raftpb.Snapshot, error) {
-	return newRaftSnapshot(snapshot{id: l.terms.getBase()}, l.voters), nil
+	return newRaftSnapshot(snapshot{id: l.terms.getBase()}, nil), nil
 }
 
-func newConfState(voters []uint64) *raftpb.ConfState {
-	return &raftpb.ConfState{Voters: voters, AutoLeave: new(false)}
-}
-
-func newRaftSnapshot(s snapshot, voters []uint64) *raftpb.Snapshot {
+func newRaftSnapshot(s snapshot, members *raftpb.ConfState) *raftpb.Snapshot {
 	return &raftpb.Snapshot{
 		Data:     s.data,
-		Metadata: &raftpb.SnapshotMetadata{Term: &s.id.term, Index: &s.id.index, ConfState: newConfState(voters)},
+		Metadata: &raftpb.SnapshotMetadata{Term: &s.id.term, Index: &s.id.index, ConfState: members},
 	}
 }
 

@@ -45,7 +45,7 @@ type message struct {
 	fitness leadership.Fitness
 }
 
-// report is what recovery and pairing learn of a member.
+// report is what recovery learns of a member.
 type report struct {
 	incarnation uint64
 	term        uint64
@@ -54,12 +54,14 @@ type report struct {
 	terms     termIndex
 	committed entryID
 	// isEmpty is true until a recovery has been completed on the member's disk.
-	isEmpty   bool
-	isDamaged bool
-	isServing bool
-	// isDependent and isGuarantor are the member's relations to the receiver of the report.
-	isDependent bool
-	isGuarantor bool
+	isEmpty     bool
+	isDamaged   bool
+	isServing   bool
+	isLeader    bool
+	viewVersion uint64
+	// configuration is the log's latest. With a snapshot, or a chunk that begins the log, it is the one in effect there.
+	configuration            *configuration
+	isConfigurationCommitted bool
 }
 
 func encodeEntryID(id entryID) *replicationpb.ReplicationEntryID {
@@ -96,7 +98,8 @@ func encodeMessage(m message, d *disk) ([][]byte, error) {
 	wire := &replicationpb.ReplicationMessage{
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
 		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms),
-		Serving: m.isServing, Dependent: m.isDependent, Guarantor: m.isGuarantor, Empty: m.isEmpty,
+		Serving: m.isServing, Empty: m.isEmpty, Leader: m.isLeader, ViewVersion: m.viewVersion,
+		Configuration: m.configuration.encode(), ConfigurationCommitted: m.isConfigurationCommitted,
 	}
 	encodeFitness(m.fitness, wire)
 	if m.committed != (entryID{}) {
@@ -122,7 +125,9 @@ func encodeMessage(m message, d *disk) ([][]byte, error) {
 		return nil, err
 	}
 	for _, entry := range entries {
-		wire.Raft.Entries = append(wire.Raft.Entries, encodeEntry(getEntryID(entry), entry.Data))
+		encoded := encodeEntry(getEntryID(entry), entry.Data)
+		encoded.IsConfiguration = entry.GetType() == configurationType
+		wire.Raft.Entries = append(wire.Raft.Entries, encoded)
 	}
 	if m.raft.Snapshot != nil {
 		stored, err := d.loadSnapshot(m.raft.Snapshot.GetMetadata().GetIndex())
@@ -165,8 +170,8 @@ func joinMessageParts(wire *replicationpb.ReplicationMessage, payloads [][]byte)
 	return parts, nil
 }
 
-// decodeMessage returns a message that refers to data.
-func decodeMessage(data []byte, from, to uint64, voters []uint64) (m message, err error) {
+// decodeMessage returns a message that refers to data. Unless that has a configuration, the message has founding.
+func decodeMessage(data []byte, from, to uint64, founding *configuration) (m message, err error) {
 	takeBytes := func(count uint64) (taken []byte) {
 		if count > uint64(len(data)) {
 			err = io.ErrUnexpectedEOF
@@ -188,9 +193,17 @@ func decodeMessage(data []byte, from, to uint64, voters []uint64) (m message, er
 		fitness: decodeFitness(&wire),
 		report: report{
 			incarnation: wire.Incarnation, term: wire.Term, last: decodeEntryID(wire.Last), isDamaged: wire.Damaged,
-			isServing: wire.Serving, isDependent: wire.Dependent, isGuarantor: wire.Guarantor,
+			isServing: wire.Serving, isLeader: wire.Leader, viewVersion: wire.ViewVersion,
+			configuration: founding, isConfigurationCommitted: wire.ConfigurationCommitted,
 			terms: decodeTerms(wire.TermEnds), committed: decodeEntryID(wire.Committed), isEmpty: wire.Empty,
 		},
+	}
+	if wire.Configuration != nil {
+		decoded, err := decodeConfiguration(wire.Configuration)
+		if err != nil {
+			return m, err
+		}
+		m.configuration = &decoded
 	}
 	r := wire.Raft
 	if r == nil {
@@ -201,10 +214,17 @@ func decodeMessage(data []byte, from, to uint64, voters []uint64) (m message, er
 		Commit: &r.Commit, Reject: &r.Reject, RejectHint: &r.RejectHint, Context: r.Context,
 	}
 	for _, entry := range r.Entries {
-		m.raft.Entries = append(m.raft.Entries, &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Data: takeBytes(entry.DataBytes)})
+		decoded := &raftpb.Entry{Term: &entry.Term, Index: &entry.Index, Data: takeBytes(entry.DataBytes)}
+		if entry.IsConfiguration {
+			decoded.Type = configurationType.Enum()
+			if _, err := unmarshalConfiguration(decoded.Data); err != nil {
+				return m, err
+			}
+		}
+		m.raft.Entries = append(m.raft.Entries, decoded)
 	}
 	if s := r.Snapshot; s != nil {
-		m.raft.Snapshot = newRaftSnapshot(snapshot{entryID{s.Term, s.Index}, takeBytes(s.DataBytes)}, voters)
+		m.raft.Snapshot = newRaftSnapshot(snapshot{entryID{s.Term, s.Index}, takeBytes(s.DataBytes)}, newConfState(m.configuration.voters, to))
 	}
 	return m, err
 }

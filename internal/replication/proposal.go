@@ -79,10 +79,15 @@ func (g *Group) hasCapacity(m *member) bool {
 
 func (g *Group) appendProposal(m *member, entries [][]byte, byteCount int) (*Proposal, error) {
 	id, err := m.propose(entries...)
+	return g.trackProposal(id, byteCount+len(entries)*entryOverheadBytes, err)
+}
+
+// trackProposal takes the result of a member's proposal, which ends with the entry id.
+func (g *Group) trackProposal(id entryID, byteCount int, err error) (*Proposal, error) {
 	if err != nil {
 		return nil, &NotLeaderError{}
 	}
-	proposal := &Proposal{Index: id.index, Term: id.term, bytes: byteCount + len(entries)*entryOverheadBytes, done: make(chan struct{})}
+	proposal := &Proposal{Index: id.index, Term: id.term, bytes: byteCount, done: make(chan struct{})}
 	g.proposals = append(g.proposals, proposal)
 	g.pendingBytes += proposal.bytes
 	g.publishOutput()

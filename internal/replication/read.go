@@ -91,7 +91,7 @@ func (g *Group) ReadEntries(first, last uint64, maxBytes int) ([]Entry, error) {
 	}
 	entries := make([]Entry, 0, len(loaded))
 	for _, entry := range loaded {
-		entries = append(entries, Entry{Index: entry.GetIndex(), Data: entry.Data})
+		entries = append(entries, Entry{Index: entry.GetIndex(), Data: getApplicationData(entry)})
 		if maxBytes -= len(entry.Data); maxBytes <= 0 {
 			break
 		}

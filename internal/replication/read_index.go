@@ -30,15 +30,17 @@ func (m *member) requestRead() uint64 {
 }
 
 func (m *member) sendReadRequest() {
-	if m.reads.confirmedNumber >= m.reads.requiredNumber || m.election.leader == raft.None {
-		return
-	}
-	// In a group of one, Raft would answer before the commit index covers the earlier terms.
-	if committed, _ := m.log.terms.getID(m.commitIndex); len(m.log.voters) == 1 && committed.term != m.log.hardState.term {
+	if m.reads.confirmedNumber >= m.reads.requiredNumber || m.election.leader == raft.None || !m.canConfirmRead() {
 		return
 	}
 	m.reads.sentNumber++
 	m.node.ReadIndex(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, m.incarnation), m.reads.sentNumber))
+}
+
+// canConfirmRead is false for a sole voter whose commit index may not cover the earlier terms, which Raft does not check.
+func (m *member) canConfirmRead() bool {
+	committed, _ := m.log.terms.getID(m.commitIndex)
+	return m.configuration.voters != newMemberSet(m.id) || committed.term == m.log.hardState.term
 }
 
 func (m *member) observeReadStates(states []raft.ReadState) {

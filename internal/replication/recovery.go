@@ -3,6 +3,8 @@ package replication
 import (
 	"maps"
 	"slices"
+
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 const (
@@ -26,14 +28,18 @@ const (
 // recovery decides when a member that cannot trust its disk may join its group. It is a pure state
 // machine: the member sends its requests and stores what it copies.
 //
-// It asks all other members, because any one of them may hold the only other copy of an entry that
-// this member acknowledged. It asks twice, because a member that restarted during a round may have
-// reported before it lost, or recovered, such an entry. Only the report of this member's
-// guarantor suffices by itself.
+// It needs the report of every voter of the electorate, because any one of them may hold the only other copy of an entry
+// that this member acknowledged. It asks twice, because a member that restarted during a round may have reported before
+// it lost, or recovered, such an entry. It asks every member of the view, since its own log may name outdated voters.
 type recovery struct {
-	id          uint64
-	peers       []uint64
-	memberCount int
+	id   uint64
+	view membership.View
+	// skipped are the members that an operator has declared lost.
+	skipped memberSet
+	// electorate follows from this member's log and the reports of the current round. required are the peers whose
+	// reports end that round.
+	electorate electorate
+	required   memberSet
 	// acceptedLosses are the members whose empty or damaged disks do not keep the others from resuming.
 	acceptedLosses memberSet
 	// hasSeenLostMajority means that this member's quarantined log may have committed entries that no peer has.
@@ -56,12 +62,9 @@ type recovery struct {
 	copyTimeoutTicks int
 }
 
-func newRecovery(id uint64, peers []uint64, memberCount int, firstNonce uint64) *recovery {
-	r := &recovery{id: id, peers: peers, memberCount: memberCount, nonce: firstNonce, copyTimeoutTicks: minCopyTimeoutTicks}
+func newRecovery(id uint64, skipped memberSet, firstNonce uint64) *recovery {
+	r := &recovery{id: id, skipped: skipped, nonce: firstNonce, copyTimeoutTicks: minCopyTimeoutTicks}
 	r.beginRound(nil)
-	if len(peers) == 0 {
-		r.phase = phaseComplete
-	}
 	return r
 }
 
@@ -74,7 +77,7 @@ func (r *recovery) beginRound(previousReports map[uint64]report) {
 func (r *recovery) listAwaitedPeers() []uint64 {
 	switch r.phase {
 	case phaseCollecting:
-		return slices.DeleteFunc(slices.Clone(r.peers), func(peer uint64) bool { _, found := r.reports[peer]; return found })
+		return (r.required &^ r.getReporters()).listIDs()
 	case phaseCopying:
 		return []uint64{r.source}
 	default:
@@ -82,9 +85,15 @@ func (r *recovery) listAwaitedPeers() []uint64 {
 	}
 }
 
-// listReportRequests returns the messages of the current round, which the member repeats until the round ends.
+func (r *recovery) getReporters() memberSet {
+	return newMemberSet(slices.Collect(maps.Keys(r.reports))...)
+}
+
+// listReportRequests returns the messages of the current round, which the member repeats until the round ends. A
+// peer that has reported is asked too, because its log may since have come to need other reports.
 func (r *recovery) listReportRequests() (requests []message) {
-	for _, peer := range r.listAwaitedPeers() {
+	peers := newMemberSet(r.view.ListIDs()...).removeMember(r.id)
+	for _, peer := range (peers &^ r.skipped).listIDs() {
 		if r.fenceTerm != 0 {
 			requests = append(requests, message{to: peer, kind: kindRaft, raft: newTermMessage(r.id, r.fenceTerm)})
 		}
@@ -95,23 +104,54 @@ func (r *recovery) listReportRequests() (requests []message) {
 
 // addReport records a peer's response. It returns true if the member has something to do at once.
 func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
-	if r.phase != phaseCollecting || nonce != r.nonce || !slices.Contains(r.listAwaitedPeers(), peer) {
+	if r.phase != phaseCollecting || nonce != r.nonce || r.skipped.contains(peer) {
+		return false
+	}
+	// The newer view may have members whose reports this one needs. It spreads within a round trip.
+	if peerReport.viewVersion > r.view.GetVersion() && !hasConflict(own, peerReport) {
 		return false
 	}
 	r.reports[peer] = peerReport
-	if isSufficient(peerReport, own) {
-		r.reports = map[uint64]report{peer: peerReport}
-	} else if len(r.reports) < len(r.peers) {
+	return r.completeRound(own)
+}
+
+// selectRequiredPeers sets electorate and required from allReports, which include this member's own.
+func (r *recovery) selectRequiredPeers(allReports map[uint64]report) {
+	found, sources := findElectorate(allReports, r.id)
+	r.electorate = found.restoreDemotedVoters(r.skipped, r.view)
+	if r.required = r.electorate.findLearnerWitnesses(allReports, r.id); r.required != 0 {
+		return
+	}
+	r.required = r.electorate.getVoters()
+	// After the group has grown, all voters of an old log can have old disks, and still be a minority.
+	source := allReports[sources.listIDs()[0]]
+	r.required |= selectMembers(r.view, membership.StateActive) &^ source.configuration.pastVoters
+	// Logs without entries name no voters, and a sole voter may have promoted a joining member by itself.
+	if source.last.index == 0 || r.electorate.hasSoleVoter() {
+		r.required |= selectMembers(r.view, membership.StateActive, membership.StateJoining)
+	}
+	// The electorate must come from a log that this member goes on to have.
+	if sources&r.required.addMember(r.id) == 0 {
+		r.required |= sources
+	}
+	r.required &^= r.skipped.addMember(r.id)
+}
+
+// completeRound ends the round if it has the required reports. It returns true if the member has something to do at once.
+func (r *recovery) completeRound(own report) bool {
+	allReports := maps.Clone(r.reports)
+	allReports[r.id] = own
+	if r.selectRequiredPeers(allReports); len(r.listAwaitedPeers()) > 0 {
 		return false
 	}
+	maps.DeleteFunc(r.reports, func(peer uint64, _ report) bool { return !r.required.contains(peer) })
+	maps.DeleteFunc(allReports, func(id uint64, _ report) bool { return !r.required.addMember(r.id).contains(id) })
 	if !maps.EqualFunc(r.reports, r.previousReports, func(a, b report) bool { return a.incarnation == b.incarnation }) {
 		r.verdict = verdict{}
 		r.beginRound(r.reports)
 		return true
 	}
-	allReports := maps.Clone(r.reports)
-	allReports[r.id] = own
-	if r.verdict = computeVerdict(allReports, r.id, r.memberCount, r.acceptedLosses); r.verdict.isBlocked() {
+	if r.verdict = computeVerdict(allReports, r.id, r.electorate, r.acceptedLosses); r.verdict.isBlocked() {
 		r.hasSeenLostMajority = r.hasSeenLostMajority || len(r.verdict.lost) > 0
 		r.beginRound(r.reports)
 		return false
@@ -122,7 +162,7 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 	}
 	r.phase, r.target = phaseComplete, own.last
 	usableReports := r.listUsableReports()
-	for _, peer := range r.peers {
+	for _, peer := range r.required.listIDs() {
 		r.highestTerm = max(r.highestTerm, usableReports[peer].term)
 		if last := usableReports[peer].last; last.isAfter(r.target) {
 			r.phase, r.source, r.target = phaseCopying, peer, last
@@ -139,21 +179,38 @@ func (r *recovery) listUsableReports() map[uint64]report {
 	return reports
 }
 
-// selectTerm returns the term in which the member starts Raft. That is in a new epoch unless serving members vouch for the log.
-func (r *recovery) selectTerm(own report) uint64 {
-	term, seed, servingCount, isGuaranteed := max(r.highestTerm, own.term), own.incarnation, 0, false
-	reports := r.listUsableReports()
-	for _, peerReport := range reports {
-		seed += peerReport.incarnation
+// getConsultedMembers returns the members that cannot have entries which this recovery has missed.
+func (r *recovery) getConsultedMembers() memberSet {
+	if r.electorate.intersectsEveryQuorum(r.getServingPeers()) {
+		return newMemberSet(r.view.ListIDs()...)
+	}
+	return (r.required | r.skipped).addMember(r.id)
+}
+
+func (r *recovery) getServingPeers() (serving memberSet) {
+	for id, peerReport := range r.listUsableReports() {
 		if peerReport.isServing {
-			servingCount++
-			isGuaranteed = isGuaranteed || peerReport.isGuarantor
+			serving = serving.addMember(id)
 		}
 	}
-	if GetEpoch(term) > 0 && (servingCount > r.memberCount/2 || isGuaranteed) {
+	return serving
+}
+
+// selectTerm returns the term in which the member starts Raft. That is in a new epoch unless serving members vouch for the log.
+func (r *recovery) selectTerm(own report) uint64 {
+	term := max(r.highestTerm, own.term)
+	reports := r.listUsableReports()
+	reports[r.id] = own
+	var seed uint64
+	for id, memberReport := range reports {
+		if r.electorate.getVoters().contains(id) {
+			seed += memberReport.incarnation
+		}
+	}
+	if GetEpoch(term) > 0 && r.electorate.intersectsEveryQuorum(r.getServingPeers()) {
 		return term
 	}
-	if reports[r.id] = own; isMinority(reports, r.memberCount) {
+	if isMinority(reports, r.electorate) {
 		term += minorityEpochCount * termsPerEpoch
 	}
 	return beginEpoch(term, seed)
@@ -162,15 +219,24 @@ func (r *recovery) selectTerm(own report) uint64 {
 // newFinalWrite returns the write after which the member may start Raft. damagedTerm is disk.damagedTerm.
 func (r *recovery) newFinalWrite(own report, damagedTerm uint64) writeRequest {
 	committed := own.committed
+	var first *configuration
+	if own.last.index == 0 {
+		first = own.configuration
+	}
 	for _, peerReport := range r.listUsableReports() {
+		// A log without entries begins like that of a peer that has already started.
+		if first != nil && !peerReport.isEmpty {
+			first = peerReport.configuration
+		}
 		if peerReport.committed.isAfter(committed) {
 			committed = peerReport.committed
 		}
 	}
 	return writeRequest{
 		// An earlier incarnation may have voted in this term. A vote for itself rules out a second one.
-		hardState: &hardState{term: r.selectTerm(own), vote: r.id},
-		committed: &committed, endsRecovery: true, keepsDamagedLog: r.needsDamagedLog(own, damagedTerm),
+		hardState:         &hardState{term: r.selectTerm(own), vote: r.id},
+		baseConfiguration: first,
+		committed:         &committed, endsRecovery: true, keepsDamagedLog: r.needsDamagedLog(own, damagedTerm),
 	}
 }
 
@@ -191,12 +257,13 @@ func (r *recovery) canSkipPeer(peer uint64, contacts *contacts) bool {
 	if r.verdict.isBlocked() {
 		return slices.Contains(r.listLostPeers(), peer)
 	}
-	keepsMajority := len(r.peers) > r.memberCount/2
+	skipped := r.skipped.addMember(peer)
+	keepsMajority := r.electorate.restoreDemotedVoters(skipped, r.view).hasQuorum(^skipped)
 	return keepsMajority && !contacts.isHeard(peer) && slices.Contains(r.listAwaitedPeers(), peer)
 }
 
 // skipPeer stops waiting for peer. It returns true if the member has something to do at once.
-func (r *recovery) skipPeer(peer uint64) bool {
+func (r *recovery) skipPeer(peer uint64, own report) bool {
 	if r.phase == phaseComplete {
 		return false
 	}
@@ -204,8 +271,9 @@ func (r *recovery) skipPeer(peer uint64) bool {
 		r.acceptedLosses = r.acceptedLosses.addMember(peer)
 		return false
 	}
-	r.peers = slices.DeleteFunc(slices.Clone(r.peers), func(id uint64) bool { return id == peer })
+	r.skipped = r.skipped.addMember(peer)
 	r.beginRound(nil)
+	r.completeRound(own)
 	return true
 }
 

@@ -130,7 +130,7 @@ func TestMemberInItsFirstRecoveryWaitsForAnIsolatedLeader(t *testing.T) {
 	s := newSimulation(1, 3, true)
 	late := s.nodes[2]
 	isReportForLate := func(p packet) bool {
-		incoming, err := decodeMessage(p.data, p.from, p.to, s.voters)
+		incoming, err := decodeMessage(p.data, p.from, p.to, &s.founding)
 		require.NoError(t, err)
 		return p.to == late.id && p.from == 1 && incoming.kind == kindReportResponse
 	}
@@ -139,8 +139,8 @@ func TestMemberInItsFirstRecoveryWaitsForAnIsolatedLeader(t *testing.T) {
 		s.runStep()
 	}
 	leader := s.findLeader()
-	s.isolateNode(leader, s.step+pairingSteps)
-	s.runSteps(pairingSteps - 1)
+	s.isolateNode(leader, s.step+demotionSteps)
+	s.runSteps(demotionSteps - 1)
 	require.Equal(t, []uint64{leader.id}, late.member.listAwaitedPeers())
 	require.Nil(t, s.findLeader())
 	s.runUntilAllApply(s.maxCommitIndex + 10)
@@ -155,12 +155,14 @@ func TestRecoveryCopiesOnlyTheDifferingSuffix(t *testing.T) {
 }
 
 func TestRecoveryRepeatsRoundsUntilIncarnationsAgree(t *testing.T) {
-	r := newRecovery(1, []uint64{2, 3}, 3, 0)
+	r := newRecovery(1, 0, 0)
+	first := new(newFirstConfiguration(newMemberSet(1, 2, 3)))
+	own := report{configuration: first}
 	runRound := func(incarnationOf3 uint64) {
 		nonce := r.nonce
-		r.addReport(2, nonce, report{incarnation: 1, term: 4, last: entryID{2, 9}}, report{})
-		r.addReport(3, nonce-1, report{incarnation: 99, term: 99}, report{})
-		r.addReport(3, nonce, report{incarnation: incarnationOf3, term: 3, last: entryID{3, 5}}, report{})
+		r.addReport(2, nonce, report{incarnation: 1, term: 4, last: entryID{2, 9}, configuration: first}, own)
+		r.addReport(3, nonce-1, report{incarnation: 99, term: 99, configuration: first}, own)
+		r.addReport(3, nonce, report{incarnation: incarnationOf3, term: 3, last: entryID{3, 5}, configuration: first}, own)
 	}
 	runRound(1)
 	runRound(2)
@@ -220,14 +222,14 @@ func TestSuccessorIsHeardAndNotImpaired(t *testing.T) {
 	runForEachRole(t, func(t *testing.T, s *simulation, a, b, c *simulatedNode) {
 		a.member.election.fitness.IsImpaired = true
 		b.member.election.fitness.IsImpaired = true
-		s.runSteps(pairingSteps / 4)
+		s.runSteps(demotionSteps / 4)
 		require.Same(t, c, s.findLeader())
 		require.False(t, c.member.hasSuccessor())
 		a.member.election.fitness.IsImpaired = false
-		s.runSteps(pairingSteps / 4)
+		s.runSteps(demotionSteps / 4)
 		require.True(t, c.member.hasSuccessor())
 		s.crashNode(a, forever)
-		s.runSteps(pairingSteps / 4)
+		s.runSteps(demotionSteps / 4)
 		require.False(t, c.member.hasSuccessor())
 	})
 }

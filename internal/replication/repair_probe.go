@@ -18,10 +18,8 @@ type repairProbe struct {
 
 func (m *member) beginRepairProbe() {
 	m.repairProbe = repairProbe{nonce: m.random.Uint64() | 1}
-	for _, peer := range m.log.voters {
-		if peer != m.id {
-			m.send(message{to: peer, kind: kindIdentityRequest, nonce: m.repairProbe.nonce})
-		}
+	for _, peer := range m.peerIDs {
+		m.send(message{to: peer, kind: kindIdentityRequest, nonce: m.repairProbe.nonce})
 	}
 }
 
@@ -29,13 +27,12 @@ func (m *member) cancelRepairProbe() { m.repairProbe = repairProbe{} }
 
 // areAllPeersServing reports whether this member has peers, and all of them have answered the running probe that they serve.
 func (m *member) areAllPeersServing() bool {
-	peerCount := len(m.log.voters) - 1
-	return peerCount > 0 && m.repairProbe.servingPeers.countMembers() == peerCount
+	return len(m.peerIDs) > 0 && newMemberSet(m.peerIDs...)&^m.repairProbe.servingPeers == 0
 }
 
 // endRepairProbe reports whether the probe has succeeded. A peer with a conflicting log has no copy of this one.
 func (m *member) endRepairProbe() bool {
-	m.repairProbe = repairProbe{hasSucceeded: m.areAllPeersServing() && !slices.ContainsFunc(m.log.voters, m.isConflicting)}
+	m.repairProbe = repairProbe{hasSucceeded: m.areAllPeersServing() && !slices.ContainsFunc(m.peerIDs, m.isConflicting)}
 	return m.repairProbe.hasSucceeded
 }
 
@@ -44,7 +41,7 @@ func (m *member) answerIdentityRequest(request message) {
 	if request.from < m.id && !m.repairProbe.hasSucceeded {
 		m.cancelRepairProbe()
 	}
-	own := m.getReportWithTerms(request.from)
+	own := m.getReportWithTerms()
 	own.isServing = own.isServing && m.repairProbe == repairProbe{}
 	m.send(message{to: request.from, kind: kindIdentityResponse, nonce: request.nonce, report: own})
 }

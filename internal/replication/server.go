@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/replication/replicationpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -47,9 +48,9 @@ func (h *Host) SkipMember(ctx context.Context, name string) (groups []string, er
 	if err := wait.Receive(ctx, h.started); err != nil {
 		return nil, err
 	}
-	lost := h.config.Members.FindByName(name).ID
+	lost := h.getView().FindByName(name).ID
 	if lost == 0 || lost == h.id {
-		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", name, h.listNames(h.voters), h.config.Name)
+		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", name, h.getView().ListNames(), h.config.Name)
 	}
 	for _, g := range h.groups {
 		if err := g.waitUntilOpen(ctx); err != nil {
@@ -81,13 +82,10 @@ func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer)
 	if err != nil {
 		return err
 	}
-	from := h.config.Members.FindByName(first.Sender).ID
-	members := h.config.Members.ListNamesByID()
-	if from == 0 || from == h.id || !slices.Equal(first.Members, members) {
-		return status.Errorf(codes.FailedPrecondition, "sender %q with members %q is not a peer of %q with members %q",
-			first.Sender, first.Members, h.config.Name, members)
+	from, peer, err := h.admitPeer(stream.Context(), first)
+	if err != nil {
+		return err
 	}
-	peer := h.links[from]
 	if first.Bypass {
 		return h.receiveMessages(stream, from, peer.bypass)
 	}
@@ -105,12 +103,42 @@ func (h *Host) receiveFrames(stream replicationpb.ReplicationService_SendServer)
 	return h.receiveMessages(stream, from, peer)
 }
 
+// admitPeer returns the id and the link of the sender of a stream's first frame. Its view may be outdated, but must give
+// it the same id.
+func (h *Host) admitPeer(ctx context.Context, first *replicationpb.ReplicationFrame) (uint64, *link, error) {
+	senderView, err := membership.DecodeView(first.View)
+	if err != nil {
+		return 0, nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	founders := h.config.Members.ListFounders()
+	from := uint64(slices.Index(founders, first.Sender) + 1)
+	if first.View != nil {
+		from = senderView.FindByName(first.Sender).ID
+	}
+	if slices.Equal(first.Members, founders) {
+		if err := h.waitForLinks(ctx, h.config.Members.GetVersion()); err != nil {
+			return 0, nil, status.Error(codes.Unavailable, err.Error())
+		}
+		if peer := h.links[from].Load(); peer != nil && peer.peer == first.Sender {
+			return from, peer, nil
+		}
+		if senderView.GetVersion() > h.linkedVersion.Load() {
+			return 0, nil, status.Errorf(codes.Unavailable, "%s has yet to learn that %s is a member", h.config.Name, first.Sender)
+		}
+	}
+	return 0, nil, status.Errorf(codes.FailedPrecondition, "sender %q with founders %q is not a peer of %q with founders %q and members %q",
+		first.Sender, first.Members, h.config.Name, founders, h.getView().ListNames())
+}
+
 func (h *Host) receiveMessages(stream replicationpb.ReplicationService_SendServer, from uint64, peer *link) error {
 	partials := make([][]byte, len(h.groups))
 	for {
 		frame, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		if current := h.links[from].Load(); current == nil || current != peer && current.bypass != peer {
+			return status.Errorf(codes.FailedPrecondition, "%s is no longer a peer of %s", peer.peer, h.config.Name)
 		}
 		peer.isPeerLowOnSpace.Store(frame.LowOnSpace)
 		for _, fragment := range frame.Fragments {
@@ -140,7 +168,7 @@ func (h *Host) receiveFragment(from uint64, fragment *replicationpb.ReplicationF
 		}
 		data, *partial = *partial, nil
 	}
-	incoming, err := decodeMessage(data, from, h.id, h.voters)
+	incoming, err := decodeMessage(data, from, h.id, &h.founding)
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "decode a message of group %q: %v", fragment.Group, err)
 	}

@@ -13,6 +13,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bilmora/genpin/internal/leadership"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/timing"
 )
 
@@ -27,9 +28,11 @@ const (
 var crcTable = crc64.MakeTable(crc64.ISO)
 
 type simulatedNode struct {
-	id     uint64
-	fs     *vfs.MemFS
-	copies []*vfs.MemFS
+	id uint64
+	fs *vfs.MemFS
+	// view is stored on fs, and copies has the one of each old disk.
+	view   membership.View
+	copies []diskCopy
 	// disk and member are nil while the node is down.
 	disk   *disk
 	member *member
@@ -51,6 +54,11 @@ type simulatedNode struct {
 	pendingRead *simulatedRead
 }
 
+type diskCopy struct {
+	fs   *vfs.MemFS
+	view membership.View
+}
+
 type simulatedRead struct{ number, minIndex uint64 }
 
 type packet struct {
@@ -61,11 +69,14 @@ type packet struct {
 type simulation struct {
 	random      *rand.Rand
 	hasRecovery bool
-	names       []string
-	voters      []uint64
-	nodes       []*simulatedNode
-	step        int
-	packets     map[int][]packet // by delivery step
+	// initialView is that of the cluster file, and view the newest that any member has applied.
+	initialView, view membership.View
+	founding          configuration
+	proposedViews     []membership.View
+	// nodes has id n at index n-1. It grows as members are added.
+	nodes   []*simulatedNode
+	step    int
+	packets map[int][]packet // by delivery step
 	// blockedUntil holds the step until which packets from one member to another are held or lost.
 	blockedUntil map[[2]uint64]int
 
@@ -75,7 +86,7 @@ type simulation struct {
 	targetedLossPercent int
 	// isRecoveryFast exempts recovery from delays, so that it overtakes an old incarnation's messages.
 	isRecoveryFast bool
-	// silenceTicks is short in runs with faults, so that members often pair and separate.
+	// silenceTicks is short in runs with faults, so that members are often demoted and promoted.
 	silenceTicks uint64
 	// hasSeveralHistories is set if a majority may have wrong disks, so that the members need not agree.
 	hasSeveralHistories bool
@@ -83,12 +94,16 @@ type simulation struct {
 	variesDiskSpace bool
 	// skipsMembers adds an operator who skips silent members, which go on running (fence_test.go).
 	skipsMembers bool
+	// changesMembers adds an operator who adds, removes and replaces members (reconfiguration_test.go).
+	changesMembers bool
 
 	stateHashes    map[uint64]uint64 // by index
 	leaders        map[uint64]uint64 // incarnation by term
 	maxCommitIndex uint64
 	// earlyLossCount counts the disks that were replaced before every member had served.
 	earlyLossCount int
+	// partialRecoveryCount counts the recoveries that did without some member of the view.
+	partialRecoveryCount int
 }
 
 func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
@@ -96,10 +111,15 @@ func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
 		random: rand.New(rand.NewPCG(seed, uint64(size))), hasRecovery: hasRecovery, maxWriteSteps: 1, silenceTicks: defaultSilenceTicks,
 		packets: map[int][]packet{}, blockedUntil: map[[2]uint64]int{}, stateHashes: map[uint64]uint64{}, leaders: map[uint64]uint64{},
 	}
-	for i := range size {
-		s.names, s.voters = append(s.names, fmt.Sprint(i)), append(s.voters, uint64(i+1))
-		s.nodes = append(s.nodes, &simulatedNode{id: uint64(i + 1), fs: vfs.NewCrashableMem()})
+	var members []membership.Member
+	for id := range uint64(size) {
+		members = append(members, membership.Member{ID: id + 1, Name: fmt.Sprint(id + 1)})
 	}
+	var err error
+	s.initialView, err = membership.NewView(1, members)
+	s.requireNoError(err)
+	s.founding = newFoundingConfiguration(s.initialView.ListFounders())
+	s.observeView(s.initialView)
 	return s
 }
 
@@ -118,7 +138,7 @@ func (s *simulation) requireNoError(err error) { s.require(err == nil, "%v", err
 func (s *simulation) runWithFaults() (err error) {
 	defer func() {
 		if violation := recover(); violation != nil {
-			err = fmt.Errorf("step %d: %v", s.step, violation)
+			err = fmt.Errorf("step %d: %v%s", s.step, violation, s.describeNodes())
 		}
 	}()
 	s.silenceTicks = uint64(s.choose(2, 5, 20, defaultSilenceTicks))
@@ -135,26 +155,29 @@ func (s *simulation) runWithFaults() (err error) {
 		}
 	}
 	s.maxWriteSteps, s.lossPercent, s.delayPercent, s.targetedLossPercent = 1, 0, 0, 0
+	s.runUntilAllVote()
 	s.runUntilAllApply(s.maxCommitIndex + 10)
 	return nil
 }
 
 func (s *simulation) runUntilAllApply(index uint64) {
-	for deadline := s.step + maxFinalSteps; slices.ContainsFunc(s.nodes, func(n *simulatedNode) bool { return n.applied.index < index }); {
+	isBehind := func(n *simulatedNode) bool { return s.isMember(n) && n.applied.index < index }
+	for deadline := s.step + maxFinalSteps; slices.ContainsFunc(s.nodes, isBehind); {
 		s.require(s.step < deadline, "entry %d is not applied everywhere after the faults ended", index)
 		s.runStep()
 	}
 }
 
 func (s *simulation) injectFault() {
-	n := s.nodes[s.random.IntN(len(s.nodes))]
+	ids := s.view.ListIDs()
+	n := s.nodes[ids[s.random.IntN(len(ids))]-1]
 	outageEnd := s.step + 1 + s.random.IntN(s.maxOutageSteps)
 	switch s.random.IntN(9) {
 	case 0:
 		n.resumeStep = outageEnd // A pause.
 	case 1, 2:
 		isOneWay, isComplete := s.isDrawn(50), s.isDrawn(50)
-		for _, peer := range s.voters {
+		for _, peer := range ids {
 			if isComplete || s.isDrawn(50) {
 				s.blockedUntil[[2]uint64{n.id, peer}] = s.step + s.random.IntN(200)
 				if !isOneWay {
@@ -163,7 +186,7 @@ func (s *simulation) injectFault() {
 			}
 		}
 	case 3:
-		n.copies = append(n.copies, n.fs.CrashClone(vfs.CrashCloneCfg{}))
+		n.copies = append(n.copies, diskCopy{n.fs.CrashClone(vfs.CrashCloneCfg{}), n.view})
 	case 4:
 		s.crashNode(n, outageEnd)
 	case 5:
@@ -200,7 +223,7 @@ func (s *simulation) startCampaign(m *member) {
 func (s *simulation) countLostMembers(n *simulatedNode) int {
 	lost := newMemberSet(n.id)
 	for _, other := range s.nodes {
-		if other.hasLostData {
+		if other.hasLostData && !other.isRemoved() {
 			lost = lost.addMember(other.id)
 		}
 		lost |= other.skipped
@@ -228,12 +251,14 @@ func (s *simulation) crashNode(n *simulatedNode, restartStep int) {
 			}
 		}
 	}
-	*n = simulatedNode{id: n.id, fs: n.fs, copies: n.copies, hasLostData: n.hasLostData, hasServed: n.hasServed, resumeStep: restartStep}
+	*n = simulatedNode{
+		id: n.id, fs: n.fs, view: n.view, copies: n.copies, hasLostData: n.hasLostData, hasServed: n.hasServed, resumeStep: restartStep,
+	}
 }
 
 // replaceDisk makes the disk empty, old or corrupt, unless a majority would then have lost data.
 func (s *simulation) replaceDisk(n *simulatedNode) {
-	if s.countLostMembers(n) > len(s.nodes)/2 {
+	if !s.isMember(n) || s.countLostMembers(n) > countToleratedLosses(s.view) || s.isViewChangePending() {
 		return
 	}
 	n.hasLostData = true
@@ -244,35 +269,47 @@ func (s *simulation) replaceDisk(n *simulatedNode) {
 	s.requireNoError(err)
 	switch {
 	case len(n.copies) > 0 && s.isDrawn(60):
-		n.fs = n.copies[s.random.IntN(len(n.copies))].CrashClone(vfs.CrashCloneCfg{})
+		old := n.copies[s.random.IntN(len(n.copies))]
+		n.fs = old.fs.CrashClone(vfs.CrashCloneCfg{})
+		n.view = old.view
 	case hasLog && s.isDrawn(30):
 		s.requireNoError(quarantineDisk(s.getDiskConfig(n)))
 	default:
 		n.fs = vfs.NewCrashableMem()
+		n.view = s.initialView
 	}
 }
 
 func (s *simulation) getDiskConfig(n *simulatedNode) diskConfig {
-	return diskConfig{fs: n.fs, directory: "/group", members: s.names, segmentBytes: 1 << 10}
+	return diskConfig{fs: n.fs, directory: "/group", members: s.initialView.ListFounders(), segmentBytes: 1 << 10}
 }
 
 func (s *simulation) startNode(n *simulatedNode) {
 	var err error
 	n.disk, err = openDisk(s.getDiskConfig(n))
 	s.requireNoError(err)
+	// A node asks the other role for the view before it starts its groups. That may fail. If no voter could tell it
+	// either, the roles exchange views before they expose anything, which this simulation has no means to show.
+	if n.view.FindByID(n.id).ID == 0 || !s.hasIntactVoter(n) {
+		n.view = s.view
+	}
+	if n.isRemoved() {
+		return
+	}
 	config := memberConfig{
-		id: n.id, incarnation: s.random.Uint64() | 1, isDamaged: n.disk.isDamaged, damagedTerm: n.disk.damagedTerm,
+		id: n.id, view: n.view, incarnation: s.random.Uint64() | 1, isDamaged: n.disk.isDamaged, damagedTerm: n.disk.damagedTerm,
 		tickInterval: timing.Profile{}.GetRaftTick(), logHandover: func(uint64, leadership.Defect) {},
 		silenceTicks: s.silenceTicks, cacheBytes: s.choose(1, 1000, 1<<20), logger: newRaftLogger(slog.New(slog.DiscardHandler)),
 	}
-	if s.hasRecovery {
-		config.recoveryPeers = slices.DeleteFunc(slices.Clone(s.voters), func(id uint64) bool { return id == n.id })
+	if !s.hasRecovery {
+		config.skipped = newMemberSet(n.view.ListIDs()...).removeMember(n.id)
 	}
 	log := n.disk.newMemoryLog()
 	// Short chunks let faults interrupt a copy.
 	findChunkEnd, chunkEntries := log.findChunkEnd, uint64(s.choose(1, 8, 1000))
 	log.findChunkEnd = func(first, maxBytes uint64) uint64 { return min(findChunkEnd(first, maxBytes), first+chunkEntries) }
 	n.member, n.stateHashes = newMember(config, log), map[uint64]uint64{}
+	n.member.areChangesEnabled = true
 }
 
 func (s *simulation) runStep() {
@@ -288,8 +325,13 @@ func (s *simulation) runStep() {
 		if n.member == nil {
 			s.startNode(n)
 		}
+		if s.spreadViews(n); n.member == nil || n.member.err != nil {
+			continue
+		}
 		if s.step >= faultSteps {
 			n.member.diskSpace = SpaceSufficient
+			// A leaving leader does not hand over to an impaired member.
+			n.member.election.fitness.IsImpaired = n.member.election.fitness.IsImpaired && !s.changesMembers
 		} else if s.variesDiskSpace && s.isDrawn(10) {
 			n.member.diskSpace = DiskSpace(s.random.IntN(int(SpaceExhausted) + 1))
 		}
@@ -298,6 +340,7 @@ func (s *simulation) runStep() {
 		}
 		s.acceptUnusedDisks(n)
 		s.skipSilentMembers(n)
+		s.changeMembers(n)
 		s.runClients(n)
 		s.runDisk(n)
 		s.applyEntries(n)
@@ -329,7 +372,7 @@ func (s *simulation) deliverPacket(p packet) {
 		}
 		return
 	}
-	incoming, err := decodeMessage(p.data, p.from, p.to, s.voters)
+	incoming, err := decodeMessage(p.data, p.from, p.to, &s.founding)
 	s.requireNoError(err)
 	n.member.receive(incoming)
 }
@@ -344,7 +387,9 @@ func (s *simulation) sendPackets(n *simulatedNode) {
 			hasSentState = hasSentState || s.isDrawn(10)
 		default:
 			hasSentState = hasSentState || outgoing.kind == kindReportResponse && s.isDrawn(30)
-			hasSentState = hasSentState || outgoing.kind == kindPairingResponse && outgoing.isDependent && s.isDrawn(3)
+		}
+		if outgoing.to > uint64(len(s.nodes)) {
+			continue // The step that applies the view has not ended yet.
 		}
 		parts, err := encodeMessage(outgoing, n.disk)
 		if errors.Is(err, errStale) || s.isDrawn(s.lossPercent) {
@@ -395,7 +440,11 @@ func (s *simulation) runDisk(n *simulatedNode) {
 	} else if s.step >= n.writeEndStep {
 		s.requireNoError(n.disk.write(active))
 		s.requireNoError(n.disk.removeSegments())
+		r := n.member.recovery
 		n.member.completeWrite()
+		if r != nil && n.member.isServing() && r.required.countMembers() < r.view.CountMembers()-1 {
+			s.partialRecoveryCount++
+		}
 	}
 }
 
@@ -430,19 +479,24 @@ func (s *simulation) checkInvariants() {
 		if n.member == nil {
 			continue
 		}
+		if errors.Is(n.member.err, errLogOutdated) {
+			s.crashNode(n, s.step)
+			continue
+		}
 		s.requireNoError(n.member.err)
 		if n.member.isServing() {
 			serving = append(serving, n)
 			n.hasLostData, n.hasServed = false, true
 			n.skipped = 0
 			s.maxCommitIndex = max(s.maxCommitIndex, n.member.commitIndex)
+			s.observeView(n.member.view)
 		}
 	}
 	if s.hasSeveralHistories {
 		return
 	}
 	for _, n := range serving {
-		s.checkDependents(n)
+		s.checkCandidate(n.member, serving)
 		m, term := n.member, n.member.log.hardState.term
 		if !m.election.isLeader {
 			continue
@@ -451,29 +505,31 @@ func (s *simulation) checkInvariants() {
 		s.require(!found || previous == m.incarnation, "term %d has two leaders", term)
 		s.leaders[term] = m.incarnation
 
-		// What GetTermState promises: a leader whose term a majority has not passed knows every commit.
-		confirmationCount := 0
+		// What GetQuorumState promises: a leader whose term a majority has not passed knows every commit.
+		var confirming memberSet
 		for _, other := range serving {
 			if other.member.log.hardState.term <= term {
-				confirmationCount++
+				confirming = confirming.addMember(other.id)
 			}
 		}
-		if n.applied.term == term && confirmationCount > len(s.nodes)/2 {
+		if n.applied.term == term && m.configuration.voters.hasQuorum(confirming) {
 			s.require(m.commitIndex == s.maxCommitIndex, "confirmed leader %d is at %d, behind commit %d", n.id, m.commitIndex, s.maxCommitIndex)
 		}
 	}
 }
 
-// checkDependents checks what the recovery of a dependent relies on, which finds a violation before it loses an entry.
-func (s *simulation) checkDependents(guarantor *simulatedNode) {
-	g := guarantor.member
-	for _, n := range s.nodes {
-		if !g.pairing.stored.dependents.contains(n.id) {
-			continue
-		}
-		s.require(g.log.terms.getLast().index >= s.maxCommitIndex, "guarantor %d lacks committed entry %d", g.id, s.maxCommitIndex)
-		if n.member != nil && n.member.isServing() {
-			s.require(n.member.isIgnored(g.pairing.getThirdMember(n.id)), "member %d has guarantor %d, but does not ignore the third member", n.id, g.id)
+// checkCandidate fails if m could win an election without a committed entry, which finds a violation before it loses one.
+func (s *simulation) checkCandidate(m *member, serving []*simulatedNode) {
+	last := m.log.terms.getLast()
+	if last.index >= s.maxCommitIndex || !m.configuration.voters.contains(m.id) {
+		return
+	}
+	var supporters memberSet
+	for _, other := range serving {
+		if !other.member.log.terms.getLast().isAfter(last) {
+			supporters = supporters.addMember(other.id)
 		}
 	}
+	s.require(!m.configuration.voters.hasQuorum(supporters), "a committed entry was lost: %v of the voters %v would elect member %d without entry %d",
+		supporters.listIDs(), m.configuration.voters.listIDs(), m.id, s.maxCommitIndex)
 }

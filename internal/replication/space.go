@@ -1,5 +1,7 @@
 package replication
 
+import "github.com/bilmora/genpin/internal/membership"
+
 // DiskSpace is the level of the free space on a member's disk.
 type DiskSpace int32
 
@@ -20,16 +22,16 @@ func (h *Host) getDiskSpace() DiskSpace { return DiskSpace(h.diskSpace.Load()) }
 
 // ListLowSpacePeers returns the connected peers whose space is low, if no majority can commit without one of them. Otherwise it returns nil.
 func (h *Host) ListLowSpacePeers() []string {
-	var names []string
-	for _, l := range h.links {
-		if l != nil && l.isPeerLowOnSpace.Load() {
-			names = append(names, l.peer)
+	var lowSpacePeers memberSet
+	for id := range h.links {
+		if l := h.links[id].Load(); l != nil && l.isPeerLowOnSpace.Load() {
+			lowSpacePeers = lowSpacePeers.addMember(uint64(id))
 		}
 	}
-	if len(h.voters)-len(names) > len(h.voters)/2 {
+	if lowSpacePeers == 0 || selectMembers(h.getView(), membership.StateActive, membership.StateLeaving).hasQuorum(^lowSpacePeers) {
 		return nil
 	}
-	return names
+	return h.listNames(lowSpacePeers.listIDs())
 }
 
 // CountLogBytes returns the size on disk of the retained entries from first to last (inclusive), rounded down to whole extents.

@@ -8,18 +8,24 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-// Group.termState packs a TermState as term<<termShift | flags.
-const (
-	servingFlag = 1 << iota
-	leaderFlag
-	termShift = iota
-)
+// quorumState is a TermState with the voters of that moment.
+type quorumState struct {
+	TermState
+	voters memberSet
+}
 
 // GetTermState returns the current TermState from one atomic load.
-func (g *Group) GetTermState() TermState {
-	packed := g.termState.Load()
-	return TermState{Term: packed >> termShift, Serving: packed&servingFlag != 0, IsLeader: packed&leaderFlag != 0}
+func (g *Group) GetTermState() TermState { return g.quorumState.Load().TermState }
+
+// GetQuorumState is GetTermState, and also returns the voters: bit n stands for the member with id n. If this member
+// leads, and a majority of them are not in a later term after this call began, it knows every commit from before that.
+func (g *Group) GetQuorumState() (_ TermState, voters uint64) {
+	state := g.quorumState.Load()
+	return state.TermState, uint64(state.voters)
 }
+
+// GetMemberID returns the id of this member.
+func (g *Group) GetMemberID() uint64 { return g.host.id }
 
 // WatchLeadership returns the current Leadership and a channel that is closed when it changes.
 func (g *Group) WatchLeadership() (Leadership, <-chan struct{}) {
@@ -31,19 +37,18 @@ func (g *Group) WatchLeadership() (Leadership, <-chan struct{}) {
 // publishLeadership requires g.mutex.
 func (g *Group) publishLeadership() {
 	var leadership Leadership
-	var packed uint64
+	var voters memberSet
 	if m := g.getServingMember(); m != nil {
 		term := m.log.hardState.term
-		leadership = Leadership{TermState{term, true, m.election.isLeader && g.appliedTerm == term}, g.host.getName(m.election.leader)}
-		packed = term<<termShift | servingFlag
-		if leadership.IsLeader {
-			packed |= leaderFlag
-		}
+		leadership = Leadership{TermState{term, true, m.election.isLeader && g.appliedTerm == term}, m.view.FindByID(m.election.leader).Name}
+		voters = m.configuration.voters
+	}
+	if state := (quorumState{leadership.TermState, voters}); state != *g.quorumState.Load() {
+		g.quorumState.Store(new(state))
 	}
 	if leadership == g.leadership {
 		return
 	}
-	g.termState.Store(packed)
 	if leadership.Serving && !g.leadership.Serving {
 		g.logger.Debug("recovery is complete", "term", leadership.Term)
 		g.readsChanged.Notify()
@@ -64,7 +69,7 @@ func (h *Host) describeVerdict(v verdict) string {
 	}
 	lost := h.listNames(v.lost)
 	var commands []string
-	for _, name := range lost[:len(lost)-len(h.voters)/2] {
+	for _, name := range lost[:len(lost)-v.toleratedLossCount] {
 		commands = append(commands, fmt.Sprintf("genpin skip-member %s --config CLUSTER_FILE", name))
 	}
 	return fmt.Sprintf("a majority of the members have empty, corrupt or foreign disks: %s. Put their own disks back and restart them. "+
@@ -91,7 +96,9 @@ func (g *Group) GetStatus() Status {
 	status.FirstIndex, status.LastIndex = m.log.terms.getBase().index+1, m.log.terms.getLast().index
 	status.CommitIndex, status.LogBytes = m.commitIndex, g.current.disk.getLogBytes()
 	status.WaitingFor = g.host.listNames(m.listAwaitedPeers())
-	status.PairedWith = g.host.listNames(m.pairing.listGuarantors())
+	if m.isServing() {
+		status.NonVoters = g.host.listNames(m.configuration.learners.listIDs())
+	}
 	if m.election.isLeader {
 		status.Unheard = g.host.listNames(slices.DeleteFunc(slices.Clone(m.peerIDs), m.isResponsive))
 	}
@@ -125,6 +132,6 @@ func NewGroupStatus(name string, status Status) *genpinv1.GroupStatus {
 	return &genpinv1.GroupStatus{
 		Name: name, IsLeader: status.IsLeader, Term: status.Term, AppliedIndex: status.AppliedIndex,
 		IsRecovering: !status.Serving, AwaitedMembers: status.WaitingFor, RecoveryBlocker: status.Blocker,
-		PairedMembers: status.PairedWith, UnheardMembers: status.Unheard,
+		NonVoters: status.NonVoters, UnheardMembers: status.Unheard,
 	}
 }

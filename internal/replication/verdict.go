@@ -13,6 +13,8 @@ type verdict struct {
 	conflicting []uint64
 	// lost are the members without a usable log, if they are a majority.
 	lost []uint64
+	// toleratedLossCount is how many of lost the group could do without.
+	toleratedLossCount int
 }
 
 func (v verdict) isBlocked() bool { return len(v.conflicting) > 0 || len(v.lost) > 0 }
@@ -22,23 +24,24 @@ func (m *member) getVerdict() verdict {
 	if m.recovery != nil {
 		return m.recovery.verdict
 	}
-	rejected := slices.DeleteFunc(slices.Clone(m.log.voters), func(id uint64) bool { return !m.isConflicting(id) || !m.contacts.isHeard(id) })
+	rejected := slices.DeleteFunc(slices.Clone(m.peerIDs), func(id uint64) bool { return !m.isConflicting(id) || !m.contacts.isHeard(id) })
 	if len(rejected) == 0 {
 		return verdict{}
 	}
 	return verdict{conflicting: append([]uint64{m.id}, rejected...)}
 }
 
-// isMinority reports whether the group has a history, and reports has no majority of disks that may hold it.
-func isMinority(reports map[uint64]report, memberCount int) bool {
-	intactCount, hasEntries := 0, false
-	for _, memberReport := range reports {
+// isMinority reports whether the group has a history, and a majority of the voters have no disk in reports that may hold it.
+func isMinority(reports map[uint64]report, voters electorate) bool {
+	var intact memberSet
+	hasEntries := false
+	for id, memberReport := range reports {
 		if !memberReport.isLost() {
-			intactCount++
+			intact = intact.addMember(id)
 		}
 		hasEntries = hasEntries || memberReport.hasEntries()
 	}
-	return hasEntries && intactCount <= memberCount/2
+	return hasEntries && !voters.intersectsEveryQuorum(intact)
 }
 
 func (r report) isLost() bool     { return r.isDamaged || r.isEmpty }
@@ -46,28 +49,33 @@ func (r report) hasEntries() bool { return r.isDamaged || r.last.index > 0 }
 
 // computeVerdict decides on the reports of all members that recovery has heard, including that of the member ownID.
 // A member in acceptedLosses does not count as lost.
-func computeVerdict(reports map[uint64]report, ownID uint64, memberCount int, acceptedLosses memberSet) (v verdict) {
+func computeVerdict(reports map[uint64]report, ownID uint64, voters electorate, acceptedLosses memberSet) (v verdict) {
 	members := slices.Sorted(maps.Keys(reports))
 	listConflicts := func(id uint64) []uint64 {
 		return slices.DeleteFunc(slices.Clone(members), func(other uint64) bool {
 			return slices.Contains(v.foreign, other) || !hasConflict(reports[id], reports[other])
 		})
 	}
-	v.foreign = slices.DeleteFunc(slices.Clone(members), func(id uint64) bool { return id == ownID || len(listConflicts(id)) <= memberCount/2 })
+	v.foreign = slices.DeleteFunc(slices.Clone(members), func(id uint64) bool {
+		return id == ownID || !voters.hasQuorum(newMemberSet(listConflicts(id)...))
+	})
 	hasEntries := false
 	for _, id := range members {
 		isForeign := slices.Contains(v.foreign, id)
 		if conflicts := listConflicts(id); !isForeign && len(conflicts) > 0 && len(conflicts) >= len(v.conflicting) {
 			v.conflicting = append([]uint64{id}, conflicts...)
 		}
-		if (isForeign || reports[id].isLost()) && !acceptedLosses.contains(id) {
+		if (isForeign || reports[id].isLost()) && (voters.getVoters() &^ acceptedLosses).contains(id) {
 			v.lost = append(v.lost, id)
 		}
 		hasEntries = hasEntries || reports[id].hasEntries()
 	}
 	// Without any history the group is new. Otherwise the lost members may have committed entries that no other one has.
-	if !hasEntries || len(v.lost) <= memberCount/2 || len(v.conflicting) > 0 {
+	if !hasEntries || voters.intersectsEveryQuorum(^newMemberSet(v.lost...)) || len(v.conflicting) > 0 {
 		v.lost = nil
+	}
+	if len(v.lost) > 0 {
+		v.toleratedLossCount = min(voters.getVoters().countMembers()/2, len(v.lost)-1)
 	}
 	return v
 }

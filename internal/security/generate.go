@@ -78,6 +78,20 @@ func Generate(config *cluster.Config, extraHosts []string) error {
 	return replaceFile(config.Security.TokenFile, content, 0o600)
 }
 
+// IssueNodeCertificate writes the certificate and key of a node that config need not list, with the existing authority.
+func IssueNodeCertificate(config *cluster.Config, node *cluster.Node) error {
+	directory := config.Security.TLSDirectory
+	authority, err := loadKeyPair(directory, authorityName)
+	if err != nil {
+		return err
+	}
+	extraHosts, err := listExtraHosts(config)
+	if err != nil {
+		return err
+	}
+	return issueCertificate(directory, getNodeFileName(node.Name), newNodeTemplate(node, extraHosts), authority)
+}
+
 func isExistingPath(path string) bool {
 	_, err := os.Stat(path)
 	return !errors.Is(err, fs.ErrNotExist)

@@ -124,7 +124,7 @@ func (c *Cluster) enableTLS() {
 func (c *Cluster) ListNodes(terms ...string) (names []string) {
 	c.T.Helper()
 	isMatched := map[string]bool{}
-	for _, spec := range c.Config.ListNodes() {
+	for _, spec := range c.Supervisor.ListNodes() {
 		for _, term := range terms {
 			if slices.Contains([]string{spec.Name, string(spec.Role), string(spec.Store), spec.Site, "all"}, term) {
 				isMatched[term] = true

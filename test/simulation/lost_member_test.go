@@ -39,10 +39,11 @@ func (c *lostMemberCluster) requireService() {
 	}
 }
 
-// waitForEveryGroup waits until each group of the outbox node and the coordinator with this index has logged message.
-func (c *lostMemberCluster) waitForEveryGroup(index, message string) {
-	c.waitForLogLines("outbox-"+index, message, c.Config.Outbox.PartitionCount+2)
-	c.waitForLogLines("coordinator-"+index, message, 1)
+// waitForEveryGroup waits until each group of the outbox node and the coordinator with this index has logged message
+// count times.
+func (c *lostMemberCluster) waitForEveryGroup(index, message string, count int) {
+	c.waitForLogLines("outbox-"+index, message, count*(c.Config.Outbox.PartitionCount+2))
+	c.waitForLogLines("coordinator-"+index, message, count)
 }
 
 func (c *lostMemberCluster) waitForLogLines(name, message string, lineCount int) {
@@ -67,7 +68,7 @@ func TestServiceResumesUnaidedWhenTheOthersReboot(t *testing.T) {
 		c.kill("outbox-0", "coordinator-0")
 		c.requireService()
 		for _, index := range []string{"1", "2"} {
-			c.waitForEveryGroup(index, "a peer can now restart without the silent member")
+			c.waitForEveryGroup(index, "the voters have changed", 1)
 		}
 		for _, names := range [][]string{{"outbox-1", "coordinator-1"}, {"outbox-1", "outbox-2", "coordinator-1", "coordinator-2"}} {
 			c.kill(names...)
@@ -75,13 +76,13 @@ func TestServiceResumesUnaidedWhenTheOthersReboot(t *testing.T) {
 			c.requireService()
 		}
 
-		// Empty replacements end the pairing, after which any other member may fail.
+		// Empty replacements are promoted, after which any other member may fail.
 		for _, name := range []string{"outbox-0", "coordinator-0"} {
 			c.EraseDisks(name)
 			c.Start(name)
 			c.WaitUntilServing(name)
 		}
-		c.waitForEveryGroup("1", "the pairing has ended")
+		c.waitForEveryGroup("1", "the voters have changed", 2)
 		c.requireService()
 		c.kill("outbox-2", "coordinator-2")
 		c.requireService()

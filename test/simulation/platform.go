@@ -35,9 +35,9 @@ type Platform struct {
 	// Bucket is the backup location.
 	Bucket *simbucket.Bucket
 
-	network *simnet.Network
-	// machines is written only by NewConfig.
-	machines map[string]*machine
+	network       *simnet.Network
+	machinesMutex sync.Mutex
+	machines      map[string]*machine
 }
 
 // machine is what outlasts the processes of a node.
@@ -91,15 +91,31 @@ func (p *Platform) NewConfig(shape cluster.Shape, _ string) (*cluster.Config, er
 		config.ClusterID = "simulation"
 		// Each process replaces this with its own URL of Bucket.
 		config.BackupURL = (&url.URL{Scheme: "file", Path: filepath.Join(p.Directory, "unused")}).String()
-		for index, spec := range config.ListNodes() {
-			random := rand.New(rand.NewPCG(p.Seed, uint64(index)))
-			m := &machine{Machine: p.network.AddMachine(), disk: simdisk.New(), random: random}
-			p.machines[spec.Name] = m
-			spec.Address = m.FormatAddress(grpcPort)
-			spec.HTTPAddress = m.FormatAddress(httpPort)
+		for _, spec := range config.ListNodes() {
+			_ = p.AddMachine(config, spec) // It never fails.
 		}
 		return nil
 	})
+}
+
+// AddMachine implements supervisor.Platform. The machine is as far from the others as the first node of its site.
+func (p *Platform) AddMachine(config *cluster.Config, spec *cluster.Node) error {
+	p.machinesMutex.Lock()
+	defer p.machinesMutex.Unlock()
+	random := rand.New(rand.NewPCG(p.Seed, uint64(len(p.machines))))
+	m := &machine{Machine: p.network.AddMachine(), disk: simdisk.New(), random: random}
+	if neighbors := config.ListSiteNodes(spec.Site); spec.Site != "" && config.FindNode(spec.Name) == nil && len(neighbors) > 0 {
+		neighbor := p.machines[neighbors[0].Name]
+		for _, other := range p.machines {
+			delay := p.network.GetDelay(neighbor.Machine, other.Machine)
+			p.network.SetDelay(m.Machine, other.Machine, delay)
+			p.network.SetDelay(other.Machine, m.Machine, delay)
+		}
+	}
+	p.machines[spec.Name] = m
+	spec.Address = m.FormatAddress(grpcPort)
+	spec.HTTPAddress = m.FormatAddress(httpPort)
+	return nil
 }
 
 // GetFS implements supervisor.Platform. The result is valid until the node's process starts or ends. What is
@@ -113,6 +129,8 @@ func (p *Platform) GetFS(name string) vfs.FS {
 }
 
 func (p *Platform) getMachine(name string) *machine {
+	p.machinesMutex.Lock()
+	defer p.machinesMutex.Unlock()
 	m := p.machines[name]
 	if m == nil {
 		panic("the simulated cluster has no node named " + name)

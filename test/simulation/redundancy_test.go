@@ -17,14 +17,14 @@ func TestSetSurvivesAFailureAsSoonAsTheStatusSaysSo(t *testing.T) {
 		c.WaitForOutput("status", "", "1 failure")
 		c.Isolate("outbox-2")
 		time.Sleep(8 * time.Second)
-		// outbox-2 answers the gateways again, and is not recovering. But the others are paired until they hear it.
+		// outbox-2 answers the gateways again, and is not recovering. But it is demoted until its leader hears it.
 		c.Heal()
-		c.Cut([]string{"outbox-2"}, []string{"outbox-1"})
+		c.Cut([]string{"outbox-2"}, []string{waitForGroupLeader(c, "sequencer", "", time.Second).name})
 		time.Sleep(3 * time.Second)
 		output, err := c.RunCommand("status", "")
 		require.NoError(c.T, err)
 		require.NotContains(c.T, output, "recovering")
-		require.Regexp(c.T, `outbox set 0 +3 +no failure +.*outbox-1 is paired with outbox-0`, output)
+		require.Regexp(c.T, `outbox set 0 +3 +no failure +.*outbox-2 is (demoted|not heard)`, output)
 
 		c.Heal()
 		c.WaitUntil(simulation.RecoveryTimeout, func(ctx context.Context) error {

@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -452,10 +453,20 @@ func TestDiscardedCutsOfAnotherSetAreNotMerged(t *testing.T) {
 			}
 		}
 		r.Cut(firstSet, secondSet)
+		// Set 1 would archive the discarded cuts again, and set 0 would then rightly refuse its disks.
+		r.Pause(secondSet...)
 		r.installDisks(old, slices.Concat(firstSet, nodesWithDisks[1:])...)
 		r.Platform.Bucket.SetObjects(old.objects)
 		r.restartGateways()
 		r.Start("all")
+		r.WaitUntil(simulation.RecoveryTimeout, func(context.Context) error {
+			hasEpoch := func(name string) bool { return strings.Contains(r.ReadLog(name), "continuing after a cold start") }
+			if !slices.ContainsFunc(firstSet, hasEpoch) {
+				return errors.New("set 0 has not begun its epoch")
+			}
+			return nil
+		})
+		r.Resume(secondSet...)
 		time.Sleep(refusalDuration)
 		r.requireValue("old", newValueRequest("", ""))
 		r.Heal()

@@ -610,7 +610,12 @@ func (x *ConfirmRequest) GetConfirmedId() uint64 {
 
 type ConfirmResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The id of the member that answers. Release 1f8b8a7 sends none, and has the id that the cluster file gives it.
+	MemberId uint32 `protobuf:"varint,40,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// With a publication: the members of which a majority must confirm the leader. Bit n stands for id n. Release 1f8b8a7
+	// sends none, because all its members vote.
+	Voters uint64 `protobuf:"varint,41,opt,name=voters,proto3" json:"voters,omitempty"`
+	Id     uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// False while the member recovers; its answer then counts for nothing.
 	IsServing bool   `protobuf:"varint,2,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
 	Term      uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
@@ -658,6 +663,20 @@ func (x *ConfirmResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ConfirmResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmResponse) Descriptor() ([]byte, []int) {
 	return file_genpin_v1_coordinator_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ConfirmResponse) GetMemberId() uint32 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *ConfirmResponse) GetVoters() uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return 0
 }
 
 func (x *ConfirmResponse) GetId() uint64 {
@@ -1388,8 +1407,10 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"needs_head\x18\x02 \x01(\bR\tneedsHead\x12!\n" +
-	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\"\x8e\x03\n" +
-	"\x0fConfirmResponse\x12\x0e\n" +
+	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\"\xc3\x03\n" +
+	"\x0fConfirmResponse\x12\x1b\n" +
+	"\tmember_id\x18( \x01(\rR\bmemberId\x12\x16\n" +
+	"\x06voters\x18) \x01(\x04R\x06voters\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x02 \x01(\bR\tisServing\x12\x12\n" +

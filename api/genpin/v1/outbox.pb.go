@@ -1371,8 +1371,8 @@ type GroupStatus struct {
 	IdleMs uint64 `protobuf:"varint,7,opt,name=idle_ms,json=idleMs,proto3" json:"idle_ms,omitempty"`
 	// Set while this member or a peer has a disk that needs an operator's attention: the cause, and what to do.
 	RecoveryBlocker string `protobuf:"bytes,8,opt,name=recovery_blocker,json=recoveryBlocker,proto3" json:"recovery_blocker,omitempty"`
-	// The members without which this one takes part in no majority, because it has paired with them.
-	PairedMembers []string `protobuf:"bytes,9,rep,name=paired_members,json=pairedMembers,proto3" json:"paired_members,omitempty"`
+	// The members that this one knows not to vote: they are demoted, or have yet to join or to leave.
+	NonVoters []string `protobuf:"bytes,9,rep,name=non_voters,json=nonVoters,proto3" json:"non_voters,omitempty"`
 	// Set by a leader: the members that have not answered it within an election timeout.
 	UnheardMembers []string `protobuf:"bytes,10,rep,name=unheard_members,json=unheardMembers,proto3" json:"unheard_members,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1465,9 +1465,9 @@ func (x *GroupStatus) GetRecoveryBlocker() string {
 	return ""
 }
 
-func (x *GroupStatus) GetPairedMembers() []string {
+func (x *GroupStatus) GetNonVoters() []string {
 	if x != nil {
-		return x.PairedMembers
+		return x.NonVoters
 	}
 	return nil
 }
@@ -1601,7 +1601,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x10upgrade_blockers\x18) \x03(\v2,.genpin.v1.OutboxStatus.UpgradeBlockersEntryR\x0fupgradeBlockers\x1aB\n" +
 	"\x14UpgradeBlockersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd9\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x02\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -1610,8 +1610,9 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\ris_recovering\x18\x05 \x01(\bR\fisRecovering\x12'\n" +
 	"\x0fawaited_members\x18\x06 \x03(\tR\x0eawaitedMembers\x12\x17\n" +
 	"\aidle_ms\x18\a \x01(\x04R\x06idleMs\x12)\n" +
-	"\x10recovery_blocker\x18\b \x01(\tR\x0frecoveryBlocker\x12%\n" +
-	"\x0epaired_members\x18\t \x03(\tR\rpairedMembers\x12'\n" +
+	"\x10recovery_blocker\x18\b \x01(\tR\x0frecoveryBlocker\x12\x1d\n" +
+	"\n" +
+	"non_voters\x18\t \x03(\tR\tnonVoters\x12'\n" +
 	"\x0funheard_members\x18\n" +
 	" \x03(\tR\x0eunheardMembers2_\n" +
 	"\x13SubscriptionService\x12H\n" +

@@ -1260,11 +1260,11 @@ func (m *GroupStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x52
 		}
 	}
-	if len(m.PairedMembers) > 0 {
-		for iNdEx := len(m.PairedMembers) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.PairedMembers[iNdEx])
-			copy(dAtA[i:], m.PairedMembers[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PairedMembers[iNdEx])))
+	if len(m.NonVoters) > 0 {
+		for iNdEx := len(m.NonVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NonVoters[iNdEx])
+			copy(dAtA[i:], m.NonVoters[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NonVoters[iNdEx])))
 			i--
 			dAtA[i] = 0x4a
 		}
@@ -1844,8 +1844,8 @@ func (m *GroupStatus) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.PairedMembers) > 0 {
-		for _, s := range m.PairedMembers {
+	if len(m.NonVoters) > 0 {
+		for _, s := range m.NonVoters {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -5178,7 +5178,7 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PairedMembers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NonVoters", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -5206,7 +5206,7 @@ func (m *GroupStatus) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.PairedMembers = append(m.PairedMembers, string(dAtA[iNdEx:postIndex]))
+			m.NonVoters = append(m.NonVoters, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {
@@ -8621,7 +8621,7 @@ func (m *GroupStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PairedMembers", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field NonVoters", wireType)
 			}
 			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
@@ -8653,7 +8653,7 @@ func (m *GroupStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			if intStringLen > 0 {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
-			m.PairedMembers = append(m.PairedMembers, stringValue)
+			m.NonVoters = append(m.NonVoters, stringValue)
 			iNdEx = postIndex
 		case 10:
 			if wireType != 2 {

@@ -30,7 +30,7 @@ func (s *Supervisor) startChild(spec *cluster.Node, arguments []string) (*child,
 		return nil, err
 	}
 	command := Command{
-		Binary: s.options.Binary, ConfigPath: s.options.ConfigPath, Spec: spec,
+		Binary: s.options.Binary, ConfigPath: s.GetNodeConfigPath(spec.Name), Spec: spec,
 		Arguments: slices.Concat(s.options.Arguments, arguments), Environment: s.options.Environment, Output: logFile,
 	}
 	if s.options.GetCPUs != nil {

@@ -17,6 +17,8 @@ type Platform interface {
 	node.Network
 	// NewConfig is cluster.NewLoopback with addresses and data directories of the platform.
 	NewConfig(shape cluster.Shape, dataDirectory string) (*cluster.Config, error)
+	// AddMachine gives addresses to a node that joins the cluster of config.
+	AddMachine(config *cluster.Config, spec *cluster.Node) error
 	// GetFS returns the file system that holds a node's data directory.
 	GetFS(name string) vfs.FS
 	// StartProcess takes over command.Output, also if it fails.

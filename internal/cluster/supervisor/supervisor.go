@@ -67,6 +67,9 @@ type Supervisor struct {
 	mutex    sync.Mutex
 	children map[string]*child
 	isClosed bool
+
+	addedMutex sync.Mutex
+	added      []addedNode
 }
 
 // New prepares a Supervisor without starting a node. The caller must call Close.
@@ -158,7 +161,7 @@ func (s *Supervisor) GetPID(name string) int {
 
 // GetDataDirectory returns the data directory of a node. It panics if the cluster has no such node.
 func (s *Supervisor) GetDataDirectory(name string) string {
-	return s.Config.GetNodeDirectory(s.Config.FindNode(name))
+	return s.Config.GetNodeDirectory(s.FindNode(name))
 }
 
 // GetLogPath returns the file to which every process of a node appends its output.
@@ -214,14 +217,14 @@ func (s *Supervisor) Close() error {
 	s.isClosed = true
 	s.mutex.Unlock()
 	var group errgroup.Group
-	for _, spec := range s.Config.ListNodes() {
+	for _, spec := range s.ListNodes() {
 		group.Go(func() error { return s.Stop(spec.Name) })
 	}
 	return errors.Join(s.Dialer.Close(), group.Wait())
 }
 
 func (s *Supervisor) findNode(name string) (*cluster.Node, error) {
-	if spec := s.Config.FindNode(name); spec != nil {
+	if spec := s.FindNode(name); spec != nil {
 		return spec, nil
 	}
 	return nil, fmt.Errorf("cluster %q has no node named %q", s.Config.ClusterID, name)

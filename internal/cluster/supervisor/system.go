@@ -36,6 +36,11 @@ func (System) NewConfig(shape cluster.Shape, dataDirectory string) (*cluster.Con
 	return cluster.NewLoopback(shape, dataDirectory)
 }
 
+// AddMachine implements Platform.
+func (System) AddMachine(config *cluster.Config, spec *cluster.Node) error {
+	return config.AssignPorts([]*cluster.Node{spec})
+}
+
 // GetFS implements Platform.
 func (System) GetFS(string) vfs.FS { return vfs.Default }
 

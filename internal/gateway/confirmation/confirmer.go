@@ -3,6 +3,7 @@
 package confirmation
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -62,10 +63,13 @@ type member struct {
 
 // Confirmer shares rounds of confirmation among the reads that wait for one.
 type Confirmer[T Tag] struct {
-	connect fanout.ConnectFunc
-	handler Handler[T]
-	members []member
-	quorum  *selection.Quorum
+	connect    fanout.ConnectFunc
+	handler    Handler[T]
+	getMembers func() membership.Cluster
+	// members are those of the coordinators' view with viewVersion.
+	members     []*member
+	viewVersion uint64
+	quorum      *selection.Quorum
 	// minInterval separates the rounds for waiting reads.
 	minInterval time.Duration
 
@@ -85,26 +89,52 @@ type Confirmer[T Tag] struct {
 	needsHead bool
 }
 
-// New connects to the coordinators, which gatewayCount gateways share.
-func New[T Tag](coordinators membership.View, gatewayCount int, connect fanout.ConnectFunc, handler Handler[T], now time.Duration) *Confirmer[T] {
+// New connects to the coordinators that getMembers names. The Confirmer follows its later results in CheckMembers.
+func New[T Tag](getMembers func() membership.Cluster, connect fanout.ConnectFunc, handler Handler[T], now time.Duration) *Confirmer[T] {
 	c := &Confirmer[T]{
 		now:         now,
 		connect:     connect,
 		handler:     handler,
-		members:     make([]member, coordinators.CountMembers()),
-		quorum:      selection.NewQuorum(coordinators.CountMembers()),
-		minInterval: time.Duration(gatewayCount) * leaderRoundPeriod,
+		getMembers:  getMembers,
+		quorum:      selection.NewQuorum(0),
 		confirmedAt: selection.Never,
 	}
-	for index, specification := range coordinators.ListMembers() {
-		c.members[index].specification = specification
-		c.connectMember(index)
-	}
+	c.followMembers()
 	return c
 }
 
-func (c *Confirmer[T]) connectMember(index int) {
-	m := &c.members[index]
+// followMembers connects to new coordinators and closes the links of removed ones. The others keep their answers.
+func (c *Confirmer[T]) followMembers() {
+	members := c.getMembers()
+	if c.members != nil && members.Coordinators.GetVersion() == c.viewVersion {
+		return
+	}
+	c.viewVersion = members.Coordinators.GetVersion()
+	c.minInterval = time.Duration(len(members.ListGateways())) * leaderRoundPeriod
+	previous := c.members
+	c.members = nil
+	var previousIndexes []int
+	for _, specification := range members.Coordinators.ListMembers() {
+		index := slices.IndexFunc(previous, func(m *member) bool { return m.specification.Name == specification.Name })
+		previousIndexes = append(previousIndexes, index)
+		if index >= 0 {
+			previous[index].specification = specification
+			c.members = append(c.members, previous[index])
+			continue
+		}
+		added := &member{specification: specification}
+		c.members = append(c.members, added)
+		c.connectMember(added)
+	}
+	c.quorum.Rearrange(previousIndexes)
+	for _, m := range previous {
+		if !slices.Contains(c.members, m) {
+			m.link.Close()
+		}
+	}
+}
+
+func (c *Confirmer[T]) connectMember(m *member) {
 	m.answeredAt = c.now
 	m.link = c.connect(m.specification.Name, m.specification.Address, genpinv1.CoordinatorService_Confirm_FullMethodName, func(response []byte, err error) {
 		// A lost request needs no handling: a later round replaces it.
@@ -113,7 +143,7 @@ func (c *Confirmer[T]) connectMember(index int) {
 		if err != nil && apierror.GetReason(err) == apierror.IdentityMismatch {
 			m.mismatch = apierror.FromError(err)
 		}
-		if err == nil && answer.UnmarshalVT(response) == nil {
+		if index := slices.Index(c.members, m); index >= 0 && err == nil && answer.UnmarshalVT(response) == nil {
 			m.answeredAt = c.now
 			if answer.Sources != nil {
 				m.sources = answer.Sources
@@ -125,6 +155,7 @@ func (c *Confirmer[T]) connectMember(index int) {
 			} else if answer.Publication != nil {
 				m.lineage = answer.Publication.Lineage
 			}
+			answer.MemberId = cmp.Or(answer.MemberId, uint32(m.specification.ID))
 			c.handleAnswer(index, answer)
 		}
 	})
@@ -211,10 +242,11 @@ func (c *Confirmer[T]) CheckWaiters() {
 // CheckMembers asks all members, which keeps staleness and leases current without default reads, and replaces silent
 // connections. The caller runs it about ten times a second.
 func (c *Confirmer[T]) CheckMembers() {
-	for index := range c.members {
-		if c.now-c.members[index].answeredAt > unresponsiveAfter {
-			c.members[index].link.Close()
-			c.connectMember(index)
+	c.followMembers()
+	for _, m := range c.members {
+		if c.now-m.answeredAt > unresponsiveAfter {
+			m.link.Close()
+			c.connectMember(m)
 		}
 	}
 	c.sendRound(nil)
@@ -228,6 +260,7 @@ func (c *Confirmer[T]) handleAnswer(index int, answer *genpinv1.ConfirmResponse)
 		return
 	}
 	c.confirmedAt, confirmation.ReceivedAt = c.now, c.now
+	confirmation.Leader = int(c.members[confirmation.Leader].specification.ID)
 	c.latency.AddSample(c.now - confirmation.NewestAt)
 	c.handler.HandleConfirmation(confirmation)
 	// The handler may append waiters, but they are too recent for this confirmation.

@@ -58,8 +58,8 @@ var (
 
 // Options configure a Loop.
 type Options struct {
-	Config       *cluster.Config
-	Coordinators membership.View
+	Config     *cluster.Config
+	GetMembers func() membership.Cluster
 	// StartTime is the time of New.
 	StartTime time.Duration
 	// Site is the gateway's, or "".
@@ -87,8 +87,8 @@ type Options struct {
 	MessageInterval time.Duration
 	// Deliver receives each finished read, and the Owner of its Client.
 	Deliver func(owner any, r *read.Read)
-	// OnLeader reports a change of the coordinator leader, as an index in Coordinators.ListMembers.
-	OnLeader func(index int)
+	// OnLeader reports a change of the coordinator leader, by its member id.
+	OnLeader func(id int)
 	// OnPublication reports a change of the published generation.
 	OnPublication func(generation uint64)
 	// OnStatus is called about ten times a second.
@@ -192,7 +192,7 @@ func New(options Options) *Loop {
 		now:          options.StartTime,
 		announcedAt:  options.StartTime,
 	}
-	l.confirmer = confirmation.New(options.Coordinators, len(options.Config.Gateways), options.Connect, confirmationHandler{l}, l.now)
+	l.confirmer = confirmation.New(options.GetMembers, options.Connect, confirmationHandler{l}, l.now)
 	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l}, l.now)
 	l.tracker = selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow, l.router.HasShardPassed)
 	l.enableSites()

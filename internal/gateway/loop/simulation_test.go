@@ -22,6 +22,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/schema"
 )
 
@@ -148,9 +149,9 @@ func newSimulation(t *testing.T, shape topology) *simulation {
 	members, err := config.NewMembership()
 	require.NoError(t, err)
 	s.loop = New(Options{
-		Coordinators: members.Coordinators,
-		History:      new(selection.History),
-		Config:       config, Connect: s.connectLink, Cache: cache.New(64 << 20), Deliver: s.checkDelivery,
+		GetMembers: func() membership.Cluster { return members },
+		History:    new(selection.History),
+		Config:     config, Connect: s.connectLink, Cache: cache.New(64 << 20), Deliver: s.checkDelivery,
 		MaxExecutingReads: limits.MaxExecutingReads, MaxReadsInTransit: limits.MaxReadsInTransit,
 		MaxWorkBytes: limits.MaxReadWorkBytes, MessageInterval: messageInterval,
 		OnLeader: func(int) {}, OnPublication: func(uint64) {}, OnStatus: func(status Status) { s.status = status },

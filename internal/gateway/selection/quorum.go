@@ -2,6 +2,7 @@ package selection
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -19,7 +20,8 @@ type Confirmation struct {
 	Sources *genpinv1.SourceList
 	// ReceivedAt is when the last confirming answer arrived. The caller of AddAnswer sets it.
 	ReceivedAt time.Duration
-	Leader     int
+	// Leader is the index of the leader's answer. A Confirmer replaces it by the leader's member id.
+	Leader int
 }
 
 // Quorum derives confirmations from the coordinators' answers. The id of a ConfirmRequest is a time,
@@ -60,19 +62,43 @@ func (q *Quorum) ListMinimalQuorum() []int {
 	return q.listConfirmingMembers(q.leader)
 }
 
+// Rearrange follows a change of the members. previousIndexes has the earlier index of each, or -1 for a new one.
+func (q *Quorum) Rearrange(previousIndexes []int) {
+	answers := make([]*genpinv1.ConfirmResponse, len(previousIndexes))
+	arrivals := make([]uint64, len(previousIndexes))
+	for index, previous := range previousIndexes {
+		if previous >= 0 {
+			answers[index] = q.answers[previous]
+			arrivals[index] = q.arrivals[previous]
+		}
+	}
+	q.answers = answers
+	q.arrivals = arrivals
+	if q.leader >= 0 {
+		q.leader = slices.Index(previousIndexes, q.leader)
+	}
+}
+
 // listConfirmingMembers returns the majority whose answers confirm the leader's most recently, the leader first.
+//
+// That is a majority of the voters that the leader has named in that answer. So a gateway whose members are outdated may
+// lack a confirmation, but never has a wrong one. A leader of release 1f8b8a7 names none, and all its members vote.
 func (q *Quorum) listConfirmingMembers(leader int) []int {
 	leaderAnswer := q.answers[leader]
 	if !leaderAnswer.GetIsServing() || leaderAnswer.Publication == nil {
 		return nil
 	}
+	voters := leaderAnswer.Voters
+	uncounted := voters &^ (1 << leaderAnswer.MemberId)
 	q.members = append(q.members[:0], leader)
 	for member, answer := range q.answers {
-		if member != leader && answer.GetIsServing() && answer.Term <= leaderAnswer.Term {
+		isVoter := voters == 0 || uncounted&(1<<answer.GetMemberId()) != 0
+		if member != leader && isVoter && answer.GetIsServing() && answer.Term <= leaderAnswer.Term {
 			q.members = append(q.members, member)
+			uncounted &^= 1 << answer.MemberId
 		}
 	}
-	majority := len(q.answers)/2 + 1
+	majority := cmp.Or(bits.OnesCount64(voters), len(q.answers))/2 + 1
 	if len(q.members) < majority {
 		return nil
 	}

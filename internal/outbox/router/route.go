@@ -32,12 +32,10 @@ const (
 type Route struct {
 	// Name is the group's name.
 	Name string
-	// Members are the names of the group's nodes.
-	Members []string
 	// Group is this node's member of the group, or nil if the group belongs to another set.
 	Group *replication.Group
 
-	view   membership.View
+	set    int
 	router *Router
 	// guess selects the member of another set to call. It changes when a call to that member fails.
 	guess atomic.Uint32
@@ -45,18 +43,21 @@ type Route struct {
 	answerTime timing.AtomicTime
 }
 
+func (r *Route) getView() membership.View { return r.router.node.GetMembers().OutboxSets[r.set] }
+
 // WatchLeader returns the member to call, or "", and a channel that is closed when that may have
 // changed. The channel is nil for another set.
 func (r *Route) WatchLeader() (string, <-chan struct{}) {
 	if r.Group == nil {
-		return r.Members[int(r.guess.Load())%len(r.Members)], nil
+		members := r.getView().ListNames()
+		return members[int(r.guess.Load())%len(members)], nil
 	}
 	leadership, changed := r.Group.WatchLeadership()
 	return leadership.Leader, changed
 }
 
 // GetAddress returns the address of member.
-func (r *Route) GetAddress(member string) string { return r.view.FindByName(member).Address }
+func (r *Route) GetAddress(member string) string { return r.getView().FindByName(member).Address }
 
 // IsLocalLeader reports whether this node leads the group.
 func (r *Route) IsLocalLeader() bool { return r.Group != nil && r.Group.GetTermState().IsLeader }
@@ -65,10 +66,11 @@ func (r *Route) IsLocalLeader() bool { return r.Group != nil && r.Group.GetTermS
 func (r *Route) RecordFailure(member string, err error) {
 	r.answerTime.Reset()
 	failure := apierror.FromError(err)
-	if index := slices.Index(r.Members, failure.Metadata[apierror.KeyLeader]); index >= 0 {
+	members := r.getView().ListNames()
+	if index := slices.Index(members, failure.Metadata[apierror.KeyLeader]); index >= 0 {
 		r.guess.Store(uint32(index))
 	} else if failure.Code == codes.Unavailable || failure.Reason == "" {
-		r.guess.Store(uint32(slices.Index(r.Members, member) + 1))
+		r.guess.Store(uint32(slices.Index(members, member) + 1))
 	}
 }
 
@@ -81,7 +83,7 @@ func (r *Route) verifyGuess(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, r.router.node.Timing.GetPeerTimeout())
 	defer cancel()
 	guessed, _ := r.WatchLeader()
-	for index, member := range r.Members {
+	for index, member := range r.getView().ListNames() {
 		go func() {
 			if member != guessed && wait.Sleep(ctx, probeHedgeDelay) != nil {
 				return

@@ -13,7 +13,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/timing"
@@ -34,10 +33,10 @@ func New(n *node.Node, forwardedRequests prometheus.Counter) *Router {
 	return &Router{node: n, forwardedRequests: forwardedRequests}
 }
 
-// NewRoute returns the route to a group. While Route.Group is nil, the first call goes to the member at firstGuess,
+// NewRoute returns the route to a group of an outbox set. While Route.Group is nil, the first call goes to the member at firstGuess,
 // modulo their count.
-func (r *Router) NewRoute(name string, members membership.View, firstGuess int) *Route {
-	route := &Route{Name: name, Members: members.ListNames(), view: members, router: r}
+func (r *Router) NewRoute(name string, set, firstGuess int) *Route {
+	route := &Route{Name: name, set: set, router: r}
 	route.guess.Store(uint32(firstGuess))
 	return route
 }
@@ -56,7 +55,7 @@ func (r *Router) CallPeers(ctx context.Context, call func(context.Context, outbo
 	ctx, cancel := context.WithTimeout(ctx, r.node.Timing.GetPeerTimeout())
 	defer cancel()
 	var calls sync.WaitGroup
-	for _, peer := range r.node.Members.OutboxSets[r.node.Spec.Set].ListPeerNames(r.node.Name) {
+	for _, peer := range r.node.GetOwnView().ListPeerNames(r.node.Name) {
 		if connection, err := r.node.Dial(peer); err == nil {
 			calls.Go(func() { call(ctx, outboxpb.NewOutboxPeerServiceClient(connection)) })
 		}

@@ -7,6 +7,7 @@
 package replicationpb
 
 import (
+	membershippb "github.com/bilmora/genpin/internal/membership/membershippb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -35,7 +36,7 @@ const (
 	// Recovery: asks for the next chunk of the peer's log. A response without `raft` is a refusal.
 	ReplicationMessage_KIND_COPY_REQUEST  ReplicationMessage_Kind = 6
 	ReplicationMessage_KIND_COPY_RESPONSE ReplicationMessage_Kind = 7
-	// The periodic poll between serving members of a group of three. Both messages carry a report.
+	// Release 1f8b8a7 polls its peers, and may ignore one of them until the other answers.
 	ReplicationMessage_KIND_PAIRING_REQUEST  ReplicationMessage_Kind = 8
 	ReplicationMessage_KIND_PAIRING_RESPONSE ReplicationMessage_Kind = 9
 )
@@ -97,14 +98,16 @@ func (ReplicationMessage_Kind) EnumDescriptor() ([]byte, []int) {
 
 type ReplicationFrame struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The sender's name and sorted member list. Set in the first frame only.
+	// The sender's name, and the founders of its group. Set in the first frame only.
 	Sender    string                 `protobuf:"bytes,1,opt,name=sender,proto3" json:"sender,omitempty"`
 	Members   []string               `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	Fragments []*ReplicationFragment `protobuf:"bytes,3,rep,name=fragments,proto3" json:"fragments,omitempty"`
 	// The sender's disk is nearly full. Set in every frame with fragments while that lasts.
 	LowOnSpace bool `protobuf:"varint,4,opt,name=low_on_space,json=lowOnSpace,proto3" json:"low_on_space,omitempty"`
 	// The stream only repeats heartbeats of the sender's main stream. Set in the first frame only.
-	Bypass        bool `protobuf:"varint,5,opt,name=bypass,proto3" json:"bypass,omitempty"`
+	Bypass bool `protobuf:"varint,5,opt,name=bypass,proto3" json:"bypass,omitempty"`
+	// The sender's view, unless that is the initial one. Set in the first frame only.
+	View          *membershippb.MembershipView `protobuf:"bytes,6,opt,name=view,proto3" json:"view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +175,13 @@ func (x *ReplicationFrame) GetBypass() bool {
 		return x.Bypass
 	}
 	return false
+}
+
+func (x *ReplicationFrame) GetView() *membershippb.MembershipView {
+	if x != nil {
+		return x.View
+	}
+	return nil
 }
 
 type ReplicationSendResponse struct {
@@ -385,11 +395,8 @@ type ReplicationMessage struct {
 	Impaired bool `protobuf:"varint,9,opt,name=impaired,proto3" json:"impaired,omitempty"`
 	// In a report: the sender has completed recovery.
 	Serving bool `protobuf:"varint,10,opt,name=serving,proto3" json:"serving,omitempty"`
-	// In a report: the sender exchanges Raft messages only with the receiver.
-	Dependent bool `protobuf:"varint,11,opt,name=dependent,proto3" json:"dependent,omitempty"`
-	// In a report: the receiver is the sender's dependent, and has acknowledged nothing that the sender lacks.
-	Guarantor bool `protobuf:"varint,12,opt,name=guarantor,proto3" json:"guarantor,omitempty"`
 	// With term_ends in a report or an identity response: an entry that was committed in its own term.
+	// In a response to a pre-vote: a committed entry.
 	Committed *ReplicationEntryID `protobuf:"bytes,13,opt,name=committed,proto3" json:"committed,omitempty"`
 	// In a report: no recovery has been completed on the sender's disk.
 	Empty bool `protobuf:"varint,14,opt,name=empty,proto3" json:"empty,omitempty"`
@@ -397,6 +404,15 @@ type ReplicationMessage struct {
 	CutLinks     uint64 `protobuf:"varint,15,opt,name=cut_links,json=cutLinks,proto3" json:"cut_links,omitempty"`
 	SlowLinks    uint64 `protobuf:"varint,16,opt,name=slow_links,json=slowLinks,proto3" json:"slow_links,omitempty"`
 	DelayedLinks uint64 `protobuf:"varint,17,opt,name=delayed_links,json=delayedLinks,proto3" json:"delayed_links,omitempty"`
+	// In a report: the sender's latest configuration, without its view. With a snapshot, or a chunk that begins the log:
+	// the one in effect there. Release 1f8b8a7 sends none, and has only that of the founders.
+	Configuration *ReplicationConfiguration `protobuf:"bytes,18,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// In a report: the sender knows that its latest configuration is committed.
+	ConfigurationCommitted bool `protobuf:"varint,19,opt,name=configuration_committed,json=configurationCommitted,proto3" json:"configuration_committed,omitempty"`
+	// In a report: the sender leads its term.
+	Leader bool `protobuf:"varint,20,opt,name=leader,proto3" json:"leader,omitempty"`
+	// In a report: the version of the sender's view.
+	ViewVersion uint64 `protobuf:"varint,21,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
 	// The sender's leadership.Reach, also set in every message.
 	SiteCount       uint32 `protobuf:"varint,30,opt,name=site_count,json=siteCount,proto3" json:"site_count,omitempty"`
 	StableSiteCount uint32 `protobuf:"varint,31,opt,name=stable_site_count,json=stableSiteCount,proto3" json:"stable_site_count,omitempty"`
@@ -506,20 +522,6 @@ func (x *ReplicationMessage) GetServing() bool {
 	return false
 }
 
-func (x *ReplicationMessage) GetDependent() bool {
-	if x != nil {
-		return x.Dependent
-	}
-	return false
-}
-
-func (x *ReplicationMessage) GetGuarantor() bool {
-	if x != nil {
-		return x.Guarantor
-	}
-	return false
-}
-
 func (x *ReplicationMessage) GetCommitted() *ReplicationEntryID {
 	if x != nil {
 		return x.Committed
@@ -555,6 +557,34 @@ func (x *ReplicationMessage) GetDelayedLinks() uint64 {
 	return 0
 }
 
+func (x *ReplicationMessage) GetConfiguration() *ReplicationConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+func (x *ReplicationMessage) GetConfigurationCommitted() bool {
+	if x != nil {
+		return x.ConfigurationCommitted
+	}
+	return false
+}
+
+func (x *ReplicationMessage) GetLeader() bool {
+	if x != nil {
+		return x.Leader
+	}
+	return false
+}
+
+func (x *ReplicationMessage) GetViewVersion() uint64 {
+	if x != nil {
+		return x.ViewVersion
+	}
+	return 0
+}
+
 func (x *ReplicationMessage) GetSiteCount() uint32 {
 	if x != nil {
 		return x.SiteCount
@@ -583,6 +613,95 @@ func (x *ReplicationMessage) GetDistanceUs() uint64 {
 	return 0
 }
 
+// ReplicationConfiguration says which members vote. A log has one only from format version 4 on.
+type ReplicationConfiguration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The entry that has the configuration. It is zero in that entry's own data.
+	Id *ReplicationEntryID `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Sets of members. Bit n stands for id n.
+	Voters         uint64 `protobuf:"varint,2,opt,name=voters,proto3" json:"voters,omitempty"`
+	PreviousVoters uint64 `protobuf:"varint,3,opt,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
+	// False in the configuration that settles a change.
+	IsChange bool                         `protobuf:"varint,4,opt,name=is_change,json=isChange,proto3" json:"is_change,omitempty"`
+	View     *membershippb.MembershipView `protobuf:"bytes,5,opt,name=view,proto3" json:"view,omitempty"`
+	// The members of the view that have voted in this or an earlier configuration.
+	PastVoters    uint64 `protobuf:"varint,6,opt,name=past_voters,json=pastVoters,proto3" json:"past_voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicationConfiguration) Reset() {
+	*x = ReplicationConfiguration{}
+	mi := &file_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicationConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicationConfiguration) ProtoMessage() {}
+
+func (x *ReplicationConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicationConfiguration.ProtoReflect.Descriptor instead.
+func (*ReplicationConfiguration) Descriptor() ([]byte, []int) {
+	return file_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReplicationConfiguration) GetId() *ReplicationEntryID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *ReplicationConfiguration) GetVoters() uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return 0
+}
+
+func (x *ReplicationConfiguration) GetPreviousVoters() uint64 {
+	if x != nil {
+		return x.PreviousVoters
+	}
+	return 0
+}
+
+func (x *ReplicationConfiguration) GetIsChange() bool {
+	if x != nil {
+		return x.IsChange
+	}
+	return false
+}
+
+func (x *ReplicationConfiguration) GetView() *membershippb.MembershipView {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *ReplicationConfiguration) GetPastVoters() uint64 {
+	if x != nil {
+		return x.PastVoters
+	}
+	return 0
+}
+
 type ReplicationEntryID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
@@ -593,7 +712,7 @@ type ReplicationEntryID struct {
 
 func (x *ReplicationEntryID) Reset() {
 	*x = ReplicationEntryID{}
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +724,7 @@ func (x *ReplicationEntryID) String() string {
 func (*ReplicationEntryID) ProtoMessage() {}
 
 func (x *ReplicationEntryID) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[6]
+	mi := &file_replication_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +737,7 @@ func (x *ReplicationEntryID) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationEntryID.ProtoReflect.Descriptor instead.
 func (*ReplicationEntryID) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{6}
+	return file_replication_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReplicationEntryID) GetTerm() uint64 {
@@ -654,7 +773,7 @@ type ReplicationRaftMessage struct {
 
 func (x *ReplicationRaftMessage) Reset() {
 	*x = ReplicationRaftMessage{}
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +785,7 @@ func (x *ReplicationRaftMessage) String() string {
 func (*ReplicationRaftMessage) ProtoMessage() {}
 
 func (x *ReplicationRaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[7]
+	mi := &file_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +798,7 @@ func (x *ReplicationRaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationRaftMessage.ProtoReflect.Descriptor instead.
 func (*ReplicationRaftMessage) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{7}
+	return file_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicationRaftMessage) GetType() int32 {
@@ -754,17 +873,19 @@ func (x *ReplicationRaftMessage) GetSnapshot() *ReplicationEntry {
 
 // ReplicationEntry is a log entry, or the snapshot taken after that entry.
 type ReplicationEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
-	DataBytes     uint64                 `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Term      uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index     uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	DataBytes uint64                 `protobuf:"varint,3,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	// The data is a ReplicationConfiguration.
+	IsConfiguration bool `protobuf:"varint,4,opt,name=is_configuration,json=isConfiguration,proto3" json:"is_configuration,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicationEntry) Reset() {
 	*x = ReplicationEntry{}
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +897,7 @@ func (x *ReplicationEntry) String() string {
 func (*ReplicationEntry) ProtoMessage() {}
 
 func (x *ReplicationEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[8]
+	mi := &file_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +910,7 @@ func (x *ReplicationEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationEntry.ProtoReflect.Descriptor instead.
 func (*ReplicationEntry) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{8}
+	return file_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicationEntry) GetTerm() uint64 {
@@ -813,31 +934,38 @@ func (x *ReplicationEntry) GetDataBytes() uint64 {
 	return 0
 }
 
+func (x *ReplicationEntry) GetIsConfiguration() bool {
+	if x != nil {
+		return x.IsConfiguration
+	}
+	return false
+}
+
 // ReplicationCheckpoint is the index of a member's log on disk, up to replay_position.
 type ReplicationCheckpoint struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Members        []string               `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
-	ReplayPosition uint64                 `protobuf:"varint,2,opt,name=replay_position,json=replayPosition,proto3" json:"replay_position,omitempty"`
-	Term           uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Vote           uint64                 `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The founders of the group.
+	Members        []string `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	ReplayPosition uint64   `protobuf:"varint,2,opt,name=replay_position,json=replayPosition,proto3" json:"replay_position,omitempty"`
+	Term           uint64   `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Vote           uint64   `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
 	// The trim point, then the last entry of each term.
 	TermEnds  []*ReplicationEntryID             `protobuf:"bytes,5,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	Extents   []*ReplicationCheckpoint_Extent   `protobuf:"bytes,6,rep,name=extents,proto3" json:"extents,omitempty"`
 	Snapshots []*ReplicationCheckpoint_Snapshot `protobuf:"bytes,7,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	// Sets of members. Bit n stands for the n-th of members, counted from 1.
-	Guarantors uint64 `protobuf:"varint,8,opt,name=guarantors,proto3" json:"guarantors,omitempty"`
-	Dependents uint64 `protobuf:"varint,9,opt,name=dependents,proto3" json:"dependents,omitempty"`
 	// An entry that was committed in its own term.
 	Committed *ReplicationEntryID `protobuf:"bytes,10,opt,name=committed,proto3" json:"committed,omitempty"`
 	// Like term_ends, for committed entries up to at least the trim point.
 	TrimmedTermEnds []*ReplicationEntryID `protobuf:"bytes,11,rep,name=trimmed_term_ends,json=trimmedTermEnds,proto3" json:"trimmed_term_ends,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The configuration at the trim point, and the later ones. None stands for that of the founders.
+	Configurations []*ReplicationConfiguration `protobuf:"bytes,12,rep,name=configurations,proto3" json:"configurations,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicationCheckpoint) Reset() {
 	*x = ReplicationCheckpoint{}
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +977,7 @@ func (x *ReplicationCheckpoint) String() string {
 func (*ReplicationCheckpoint) ProtoMessage() {}
 
 func (x *ReplicationCheckpoint) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[9]
+	mi := &file_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +990,7 @@ func (x *ReplicationCheckpoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationCheckpoint.ProtoReflect.Descriptor instead.
 func (*ReplicationCheckpoint) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9}
+	return file_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicationCheckpoint) GetMembers() []string {
@@ -914,20 +1042,6 @@ func (x *ReplicationCheckpoint) GetSnapshots() []*ReplicationCheckpoint_Snapshot
 	return nil
 }
 
-func (x *ReplicationCheckpoint) GetGuarantors() uint64 {
-	if x != nil {
-		return x.Guarantors
-	}
-	return 0
-}
-
-func (x *ReplicationCheckpoint) GetDependents() uint64 {
-	if x != nil {
-		return x.Dependents
-	}
-	return 0
-}
-
 func (x *ReplicationCheckpoint) GetCommitted() *ReplicationEntryID {
 	if x != nil {
 		return x.Committed
@@ -938,6 +1052,13 @@ func (x *ReplicationCheckpoint) GetCommitted() *ReplicationEntryID {
 func (x *ReplicationCheckpoint) GetTrimmedTermEnds() []*ReplicationEntryID {
 	if x != nil {
 		return x.TrimmedTermEnds
+	}
+	return nil
+}
+
+func (x *ReplicationCheckpoint) GetConfigurations() []*ReplicationConfiguration {
+	if x != nil {
+		return x.Configurations
 	}
 	return nil
 }
@@ -956,7 +1077,7 @@ type ReplicationCheckpoint_Extent struct {
 
 func (x *ReplicationCheckpoint_Extent) Reset() {
 	*x = ReplicationCheckpoint_Extent{}
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1089,7 @@ func (x *ReplicationCheckpoint_Extent) String() string {
 func (*ReplicationCheckpoint_Extent) ProtoMessage() {}
 
 func (x *ReplicationCheckpoint_Extent) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[10]
+	mi := &file_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1102,7 @@ func (x *ReplicationCheckpoint_Extent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationCheckpoint_Extent.ProtoReflect.Descriptor instead.
 func (*ReplicationCheckpoint_Extent) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9, 0}
+	return file_replication_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *ReplicationCheckpoint_Extent) GetFirstIndex() uint64 {
@@ -1029,7 +1150,7 @@ type ReplicationCheckpoint_Snapshot struct {
 
 func (x *ReplicationCheckpoint_Snapshot) Reset() {
 	*x = ReplicationCheckpoint_Snapshot{}
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1162,7 @@ func (x *ReplicationCheckpoint_Snapshot) String() string {
 func (*ReplicationCheckpoint_Snapshot) ProtoMessage() {}
 
 func (x *ReplicationCheckpoint_Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_replication_proto_msgTypes[11]
+	mi := &file_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1175,7 @@ func (x *ReplicationCheckpoint_Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicationCheckpoint_Snapshot.ProtoReflect.Descriptor instead.
 func (*ReplicationCheckpoint_Snapshot) Descriptor() ([]byte, []int) {
-	return file_replication_proto_rawDescGZIP(), []int{9, 1}
+	return file_replication_proto_rawDescGZIP(), []int{10, 1}
 }
 
 func (x *ReplicationCheckpoint_Snapshot) GetIndex() uint64 {
@@ -1075,14 +1196,15 @@ var File_replication_proto protoreflect.FileDescriptor
 
 const file_replication_proto_rawDesc = "" +
 	"\n" +
-	"\x11replication.proto\x12\tgenpin.v1\"\xbc\x01\n" +
+	"\x11replication.proto\x12\tgenpin.v1\x1a\x10membership.proto\"\xeb\x01\n" +
 	"\x10ReplicationFrame\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\tR\x06sender\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\tR\amembers\x12<\n" +
 	"\tfragments\x18\x03 \x03(\v2\x1e.genpin.v1.ReplicationFragmentR\tfragments\x12 \n" +
 	"\flow_on_space\x18\x04 \x01(\bR\n" +
 	"lowOnSpace\x12\x16\n" +
-	"\x06bypass\x18\x05 \x01(\bR\x06bypass\"\x19\n" +
+	"\x06bypass\x18\x05 \x01(\bR\x06bypass\x12-\n" +
+	"\x04view\x18\x06 \x01(\v2\x19.genpin.v1.MembershipViewR\x04view\"\x19\n" +
 	"\x17ReplicationSendResponse\"+\n" +
 	"\x11SkipMemberRequest\x12\x16\n" +
 	"\x06member\x18\x01 \x01(\tR\x06member\",\n" +
@@ -1091,7 +1213,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13ReplicationFragment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\x92\b\n" +
+	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\xa1\t\n" +
 	"\x12ReplicationMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".genpin.v1.ReplicationMessage.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -1103,15 +1225,17 @@ const file_replication_proto_rawDesc = "" +
 	"\x04raft\x18\b \x01(\v2!.genpin.v1.ReplicationRaftMessageR\x04raft\x12\x1a\n" +
 	"\bimpaired\x18\t \x01(\bR\bimpaired\x12\x18\n" +
 	"\aserving\x18\n" +
-	" \x01(\bR\aserving\x12\x1c\n" +
-	"\tdependent\x18\v \x01(\bR\tdependent\x12\x1c\n" +
-	"\tguarantor\x18\f \x01(\bR\tguarantor\x12;\n" +
+	" \x01(\bR\aserving\x12;\n" +
 	"\tcommitted\x18\r \x01(\v2\x1d.genpin.v1.ReplicationEntryIDR\tcommitted\x12\x14\n" +
 	"\x05empty\x18\x0e \x01(\bR\x05empty\x12\x1b\n" +
 	"\tcut_links\x18\x0f \x01(\x04R\bcutLinks\x12\x1d\n" +
 	"\n" +
 	"slow_links\x18\x10 \x01(\x04R\tslowLinks\x12#\n" +
-	"\rdelayed_links\x18\x11 \x01(\x04R\fdelayedLinks\x12\x1d\n" +
+	"\rdelayed_links\x18\x11 \x01(\x04R\fdelayedLinks\x12I\n" +
+	"\rconfiguration\x18\x12 \x01(\v2#.genpin.v1.ReplicationConfigurationR\rconfiguration\x127\n" +
+	"\x17configuration_committed\x18\x13 \x01(\bR\x16configurationCommitted\x12\x16\n" +
+	"\x06leader\x18\x14 \x01(\bR\x06leader\x12!\n" +
+	"\fview_version\x18\x15 \x01(\x04R\vviewVersion\x12\x1d\n" +
 	"\n" +
 	"site_count\x18\x1e \x01(\rR\tsiteCount\x12*\n" +
 	"\x11stable_site_count\x18\x1f \x01(\rR\x0fstableSiteCount\x12*\n" +
@@ -1128,7 +1252,15 @@ const file_replication_proto_rawDesc = "" +
 	"\x11KIND_COPY_REQUEST\x10\x06\x12\x16\n" +
 	"\x12KIND_COPY_RESPONSE\x10\a\x12\x18\n" +
 	"\x14KIND_PAIRING_REQUEST\x10\b\x12\x19\n" +
-	"\x15KIND_PAIRING_RESPONSE\x10\t\">\n" +
+	"\x15KIND_PAIRING_RESPONSE\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xf7\x01\n" +
+	"\x18ReplicationConfiguration\x12-\n" +
+	"\x02id\x18\x01 \x01(\v2\x1d.genpin.v1.ReplicationEntryIDR\x02id\x12\x16\n" +
+	"\x06voters\x18\x02 \x01(\x04R\x06voters\x12'\n" +
+	"\x0fprevious_voters\x18\x03 \x01(\x04R\x0epreviousVoters\x12\x1b\n" +
+	"\tis_change\x18\x04 \x01(\bR\bisChange\x12-\n" +
+	"\x04view\x18\x05 \x01(\v2\x19.genpin.v1.MembershipViewR\x04view\x12\x1f\n" +
+	"\vpast_voters\x18\x06 \x01(\x04R\n" +
+	"pastVoters\">\n" +
 	"\x12ReplicationEntryID\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\xcc\x02\n" +
@@ -1144,12 +1276,13 @@ const file_replication_proto_rawDesc = "" +
 	"\acontext\x18\b \x01(\fR\acontext\x125\n" +
 	"\aentries\x18\t \x03(\v2\x1b.genpin.v1.ReplicationEntryR\aentries\x127\n" +
 	"\bsnapshot\x18\n" +
-	" \x01(\v2\x1b.genpin.v1.ReplicationEntryR\bsnapshot\"[\n" +
+	" \x01(\v2\x1b.genpin.v1.ReplicationEntryR\bsnapshot\"\x86\x01\n" +
 	"\x10ReplicationEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1d\n" +
 	"\n" +
-	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\"\xfd\x05\n" +
+	"data_bytes\x18\x03 \x01(\x04R\tdataBytes\x12)\n" +
+	"\x10is_configuration\x18\x04 \x01(\bR\x0fisConfiguration\"\x96\x06\n" +
 	"\x15ReplicationCheckpoint\x12\x18\n" +
 	"\amembers\x18\x01 \x03(\tR\amembers\x12'\n" +
 	"\x0freplay_position\x18\x02 \x01(\x04R\x0ereplayPosition\x12\x12\n" +
@@ -1157,16 +1290,11 @@ const file_replication_proto_rawDesc = "" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12:\n" +
 	"\tterm_ends\x18\x05 \x03(\v2\x1d.genpin.v1.ReplicationEntryIDR\btermEnds\x12A\n" +
 	"\aextents\x18\x06 \x03(\v2'.genpin.v1.ReplicationCheckpoint.ExtentR\aextents\x12G\n" +
-	"\tsnapshots\x18\a \x03(\v2).genpin.v1.ReplicationCheckpoint.SnapshotR\tsnapshots\x12\x1e\n" +
-	"\n" +
-	"guarantors\x18\b \x01(\x04R\n" +
-	"guarantors\x12\x1e\n" +
-	"\n" +
-	"dependents\x18\t \x01(\x04R\n" +
-	"dependents\x12;\n" +
+	"\tsnapshots\x18\a \x03(\v2).genpin.v1.ReplicationCheckpoint.SnapshotR\tsnapshots\x12;\n" +
 	"\tcommitted\x18\n" +
 	" \x01(\v2\x1d.genpin.v1.ReplicationEntryIDR\tcommitted\x12I\n" +
-	"\x11trimmed_term_ends\x18\v \x03(\v2\x1d.genpin.v1.ReplicationEntryIDR\x0ftrimmedTermEnds\x1a\xaa\x01\n" +
+	"\x11trimmed_term_ends\x18\v \x03(\v2\x1d.genpin.v1.ReplicationEntryIDR\x0ftrimmedTermEnds\x12K\n" +
+	"\x0econfigurations\x18\f \x03(\v2#.genpin.v1.ReplicationConfigurationR\x0econfigurations\x1a\xaa\x01\n" +
 	"\x06Extent\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x1d\n" +
@@ -1177,7 +1305,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x05bytes\x18\x05 \x01(\x04R\x05bytes\x1a<\n" +
 	"\bSnapshot\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\x04R\bposition2\xaa\x01\n" +
+	"\bposition\x18\x02 \x01(\x04R\bpositionJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"2\xaa\x01\n" +
 	"\x12ReplicationService\x12I\n" +
 	"\x04Send\x12\x1b.genpin.v1.ReplicationFrame\x1a\".genpin.v1.ReplicationSendResponse(\x01\x12I\n" +
 	"\n" +
@@ -1196,7 +1325,7 @@ func file_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_replication_proto_goTypes = []any{
 	(ReplicationMessage_Kind)(0),           // 0: genpin.v1.ReplicationMessage.Kind
 	(*ReplicationFrame)(nil),               // 1: genpin.v1.ReplicationFrame
@@ -1205,36 +1334,43 @@ var file_replication_proto_goTypes = []any{
 	(*SkipMemberResponse)(nil),             // 4: genpin.v1.SkipMemberResponse
 	(*ReplicationFragment)(nil),            // 5: genpin.v1.ReplicationFragment
 	(*ReplicationMessage)(nil),             // 6: genpin.v1.ReplicationMessage
-	(*ReplicationEntryID)(nil),             // 7: genpin.v1.ReplicationEntryID
-	(*ReplicationRaftMessage)(nil),         // 8: genpin.v1.ReplicationRaftMessage
-	(*ReplicationEntry)(nil),               // 9: genpin.v1.ReplicationEntry
-	(*ReplicationCheckpoint)(nil),          // 10: genpin.v1.ReplicationCheckpoint
-	(*ReplicationCheckpoint_Extent)(nil),   // 11: genpin.v1.ReplicationCheckpoint.Extent
-	(*ReplicationCheckpoint_Snapshot)(nil), // 12: genpin.v1.ReplicationCheckpoint.Snapshot
+	(*ReplicationConfiguration)(nil),       // 7: genpin.v1.ReplicationConfiguration
+	(*ReplicationEntryID)(nil),             // 8: genpin.v1.ReplicationEntryID
+	(*ReplicationRaftMessage)(nil),         // 9: genpin.v1.ReplicationRaftMessage
+	(*ReplicationEntry)(nil),               // 10: genpin.v1.ReplicationEntry
+	(*ReplicationCheckpoint)(nil),          // 11: genpin.v1.ReplicationCheckpoint
+	(*ReplicationCheckpoint_Extent)(nil),   // 12: genpin.v1.ReplicationCheckpoint.Extent
+	(*ReplicationCheckpoint_Snapshot)(nil), // 13: genpin.v1.ReplicationCheckpoint.Snapshot
+	(*membershippb.MembershipView)(nil),    // 14: genpin.v1.MembershipView
 }
 var file_replication_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.ReplicationFrame.fragments:type_name -> genpin.v1.ReplicationFragment
-	0,  // 1: genpin.v1.ReplicationMessage.kind:type_name -> genpin.v1.ReplicationMessage.Kind
-	7,  // 2: genpin.v1.ReplicationMessage.last:type_name -> genpin.v1.ReplicationEntryID
-	7,  // 3: genpin.v1.ReplicationMessage.term_ends:type_name -> genpin.v1.ReplicationEntryID
-	8,  // 4: genpin.v1.ReplicationMessage.raft:type_name -> genpin.v1.ReplicationRaftMessage
-	7,  // 5: genpin.v1.ReplicationMessage.committed:type_name -> genpin.v1.ReplicationEntryID
-	9,  // 6: genpin.v1.ReplicationRaftMessage.entries:type_name -> genpin.v1.ReplicationEntry
-	9,  // 7: genpin.v1.ReplicationRaftMessage.snapshot:type_name -> genpin.v1.ReplicationEntry
-	7,  // 8: genpin.v1.ReplicationCheckpoint.term_ends:type_name -> genpin.v1.ReplicationEntryID
-	11, // 9: genpin.v1.ReplicationCheckpoint.extents:type_name -> genpin.v1.ReplicationCheckpoint.Extent
-	12, // 10: genpin.v1.ReplicationCheckpoint.snapshots:type_name -> genpin.v1.ReplicationCheckpoint.Snapshot
-	7,  // 11: genpin.v1.ReplicationCheckpoint.committed:type_name -> genpin.v1.ReplicationEntryID
-	7,  // 12: genpin.v1.ReplicationCheckpoint.trimmed_term_ends:type_name -> genpin.v1.ReplicationEntryID
-	1,  // 13: genpin.v1.ReplicationService.Send:input_type -> genpin.v1.ReplicationFrame
-	3,  // 14: genpin.v1.ReplicationService.SkipMember:input_type -> genpin.v1.SkipMemberRequest
-	2,  // 15: genpin.v1.ReplicationService.Send:output_type -> genpin.v1.ReplicationSendResponse
-	4,  // 16: genpin.v1.ReplicationService.SkipMember:output_type -> genpin.v1.SkipMemberResponse
-	15, // [15:17] is the sub-list for method output_type
-	13, // [13:15] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	14, // 1: genpin.v1.ReplicationFrame.view:type_name -> genpin.v1.MembershipView
+	0,  // 2: genpin.v1.ReplicationMessage.kind:type_name -> genpin.v1.ReplicationMessage.Kind
+	8,  // 3: genpin.v1.ReplicationMessage.last:type_name -> genpin.v1.ReplicationEntryID
+	8,  // 4: genpin.v1.ReplicationMessage.term_ends:type_name -> genpin.v1.ReplicationEntryID
+	9,  // 5: genpin.v1.ReplicationMessage.raft:type_name -> genpin.v1.ReplicationRaftMessage
+	8,  // 6: genpin.v1.ReplicationMessage.committed:type_name -> genpin.v1.ReplicationEntryID
+	7,  // 7: genpin.v1.ReplicationMessage.configuration:type_name -> genpin.v1.ReplicationConfiguration
+	8,  // 8: genpin.v1.ReplicationConfiguration.id:type_name -> genpin.v1.ReplicationEntryID
+	14, // 9: genpin.v1.ReplicationConfiguration.view:type_name -> genpin.v1.MembershipView
+	10, // 10: genpin.v1.ReplicationRaftMessage.entries:type_name -> genpin.v1.ReplicationEntry
+	10, // 11: genpin.v1.ReplicationRaftMessage.snapshot:type_name -> genpin.v1.ReplicationEntry
+	8,  // 12: genpin.v1.ReplicationCheckpoint.term_ends:type_name -> genpin.v1.ReplicationEntryID
+	12, // 13: genpin.v1.ReplicationCheckpoint.extents:type_name -> genpin.v1.ReplicationCheckpoint.Extent
+	13, // 14: genpin.v1.ReplicationCheckpoint.snapshots:type_name -> genpin.v1.ReplicationCheckpoint.Snapshot
+	8,  // 15: genpin.v1.ReplicationCheckpoint.committed:type_name -> genpin.v1.ReplicationEntryID
+	8,  // 16: genpin.v1.ReplicationCheckpoint.trimmed_term_ends:type_name -> genpin.v1.ReplicationEntryID
+	7,  // 17: genpin.v1.ReplicationCheckpoint.configurations:type_name -> genpin.v1.ReplicationConfiguration
+	1,  // 18: genpin.v1.ReplicationService.Send:input_type -> genpin.v1.ReplicationFrame
+	3,  // 19: genpin.v1.ReplicationService.SkipMember:input_type -> genpin.v1.SkipMemberRequest
+	2,  // 20: genpin.v1.ReplicationService.Send:output_type -> genpin.v1.ReplicationSendResponse
+	4,  // 21: genpin.v1.ReplicationService.SkipMember:output_type -> genpin.v1.SkipMemberResponse
+	20, // [20:22] is the sub-list for method output_type
+	18, // [18:20] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_replication_proto_init() }
@@ -1248,7 +1384,7 @@ func file_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_replication_proto_rawDesc), len(file_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,7 +27,7 @@ const (
 const distanceResolution = 5 * time.Millisecond
 
 // listMembers returns the members in the order of preference: those at the host's site, so that one copy of the log
-// enters it, and then the others by distance.
+// enters it, and then the others by distance. Joining and leaving members come last.
 func (s *subscriber) listMembers() []membership.Member {
 	n := s.host.node
 	getDistance := func(member membership.Member) time.Duration {
@@ -36,8 +36,9 @@ func (s *subscriber) listMembers() []membership.Member {
 		}
 		return cmp.Or(n.Sites.GetRoundTrip(member.Site), math.MaxInt64) / distanceResolution
 	}
-	return slices.SortedStableFunc(slices.Values(s.members), func(a, b membership.Member) int {
-		return cmp.Compare(getDistance(a), getDistance(b))
+	members := orderMembers(n.GetMembers().OutboxSets[s.set].ListMembers(), s.shardOffset, s.replicaIndex)
+	return slices.SortedStableFunc(slices.Values(members), func(a, b membership.Member) int {
+		return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(getDistance(a), getDistance(b)))
 	})
 }
 
@@ -51,7 +52,7 @@ func (memberChangeError) Error() string { return "the subscription moves to a be
 func (s *subscriber) selectMember(ctx context.Context, current membership.Member, cancel context.CancelCauseFunc) {
 	for wait.Sleep(ctx, minSelectionInterval+rand.N(minSelectionInterval)) == nil {
 		for index, member := range s.listMembers() {
-			if member == current {
+			if member.Name == current.Name {
 				continue
 			}
 			isPreferred := index == 0 && s.isServing(ctx, member) && !s.isRetryingGeneration()

@@ -30,7 +30,7 @@ func (p *reporter) getProbeTicks(member membership.Member) int32 {
 
 // returnToRelay ends a call that leaves the site, once a coordinator at the site follows the same leader.
 func (p *reporter) returnToRelay(call *progressCall) {
-	members := p.host.node.Members.Coordinators.ListMembers()
+	members := p.host.node.GetMembers().Coordinators.ListMembers()
 	relays := slices.DeleteFunc(members, func(member membership.Member) bool { return !p.isRelay(member) })
 	if len(relays) == 0 || p.isRelay(call.member) {
 		return

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +39,7 @@ type reporter struct {
 	call     atomic.Pointer[progressCall]
 
 	// mutex orders reports, so that a later one never describes an earlier state.
-	mutex  sync.Mutex
+	mutex  wait.Mutex
 	stream genpinv1.HostService_ReportHostProgressClient
 	// configuredShards belongs to runCalls.
 	configuredShards []uint32
@@ -92,8 +91,8 @@ func (p *reporter) handleTick() {
 		if silentTicks := call.silentTicks.Add(1); silentTicks > call.timeoutTicks.Load() {
 			call.cancel(errCoordinatorSilent)
 		} else if silentTicks > p.getProbeTicks(call.member) {
-			for _, member := range p.host.node.Members.Coordinators.ListMembers() {
-				if member != call.member {
+			for _, member := range p.host.node.GetMembers().Coordinators.ListMembers() {
+				if member.Name != call.member.Name {
 					go p.probeMember(call, member)
 				}
 			}
@@ -122,11 +121,14 @@ func (p *reporter) probeMember(call *progressCall, member membership.Member) {
 }
 
 func (p *reporter) runCalls(ctx context.Context) error {
-	members := p.host.node.Members.Coordinators.ListMembers()
+	members := p.host.node.GetMembers().Coordinators.ListMembers()
 	for index, failureCount := max(slices.IndexFunc(members, p.isRelay), 0), 0; ctx.Err() == nil; {
-		hasDirective, err := p.runCall(ctx, members[index])
+		called := members[index]
+		hasDirective, err := p.runCall(ctx, called)
+		members = p.host.node.GetMembers().Coordinators.ListMembers()
+		index = max(slices.IndexFunc(members, func(member membership.Member) bool { return member.Name == called.Name }), 0)
 		if failureCount++; hasDirective && ctx.Err() == nil {
-			p.host.node.Logger.Info("progress call ended", "coordinator", members[index].Name, "error", err)
+			p.host.node.Logger.Info("progress call ended", "coordinator", called.Name, "error", err)
 			failureCount = 0
 		}
 		leader := apierror.FromError(err).Metadata[apierror.KeyLeader]

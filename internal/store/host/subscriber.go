@@ -34,9 +34,9 @@ type subscriber struct {
 	// shards are ascending.
 	shards []uint32
 	set    int
-	// members are in the order of preference among those at one distance.
-	members []membership.Member
-	inbox   *inbox
+	// shardOffset and replicaIndex are the arguments of orderMembers.
+	shardOffset, replicaIndex int
+	inbox                     *inbox
 	// wakeApplier and drained have capacity 1.
 	wakeApplier chan<- struct{}
 	drained     chan struct{}
@@ -59,10 +59,10 @@ func newSubscriber(h *Host, shards []uint32, set int, destination *inbox, wakeAp
 	}
 	// Hosts with equal ranges of shards get consecutive offsets.
 	shardOffset := int(h.store) + int(shards[0])/max(len(spec.Shards), 1)
-	members := orderMembers(h.node.Members.OutboxSets[set].ListMembers(), shardOffset, replicaIndex)
 	return &subscriber{
-		host: h, shards: shards, set: set, members: members, inbox: destination, wakeApplier: wakeApplier,
-		drained: make(chan struct{}, 1), watchdog: watchdog{hasAlternative: len(members) > 1},
+		host: h, shards: shards, set: set, shardOffset: shardOffset, replicaIndex: replicaIndex,
+		inbox: destination, wakeApplier: wakeApplier,
+		drained: make(chan struct{}, 1),
 	}
 }
 
@@ -84,8 +84,9 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 	var loggedAt time.Time
 	failureCount, isTrimmed := 0, false
 	var discarded error
-	for index := 0; ; index = (index + 1) % len(s.members) {
-		member := s.listMembers()[index]
+	for index := 0; ; index++ {
+		members := s.listMembers()
+		member := members[index%len(members)]
 		hasAdvanced, err := s.runCall(ctx, member)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -114,7 +115,7 @@ func (s *subscriber) runCalls(ctx context.Context) error {
 			discarded = shard.DiscardedError{Generation: generation}
 		}
 		isTrimmed = isTrimmed || reason == apierror.HistoryTrimmed
-		if failureCount++; failureCount < len(s.members) {
+		if failureCount++; failureCount < len(members) {
 			continue
 		}
 		if isTrimmed && discarded == nil {
@@ -235,6 +236,7 @@ func (s *subscriber) handleTick(clusterHead uint64) {
 		return
 	}
 	s.progress.byteCount = s.byteCount.Load()
+	s.watchdog.hasAlternative = s.host.node.GetMembers().OutboxSets[s.set].CountMembers() > 1
 	if cause := s.watchdog.observeTick(s.progress, clusterHead); cause != "" {
 		s.cancel(fmt.Errorf("the node is %s at generation %d", cause, s.progress.through))
 		s.cancel = nil

@@ -10,11 +10,11 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-// pairingDuration exceeds the 5 s of silence after which two members of a Raft group pair.
-const pairingDuration = 8 * time.Second
+// demotionDuration exceeds the 5 s of silence after which a Raft group demotes a member.
+const demotionDuration = 8 * time.Second
 
-// runLostMemberEpisode keeps one of three members away until the others have paired. It then restarts one of those,
-// with its own disk, one from before the pairing or none, or it restarts both. They must recover without the third.
+// runLostMemberEpisode keeps one of three members away until the others have demoted it. It then restarts one of those,
+// with its own disk, one from before the demotion or none, or it restarts both. They must recover without the third.
 func (d *domain) runLostMemberEpisode(ctx, load context.Context) error {
 	defer d.beginEpisode(1)()
 	nodes := slices.Clone(d.nodes)
@@ -38,7 +38,7 @@ func (d *domain) runLostMemberEpisode(ctx, load context.Context) error {
 		return err
 	}
 	d.recordFault("lost member", fmt.Sprint(lost.Name, " by ", absence.name))
-	if wait.Sleep(load, pairingDuration) == nil {
+	if wait.Sleep(load, demotionDuration) == nil {
 		start, err := restart.inject(d, ctx, restarted)
 		if err != nil {
 			return err

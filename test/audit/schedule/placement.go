@@ -90,23 +90,23 @@ func findLeader(status *genpinv1.ClusterStatus) *genpinv1.CoordinatorStatus {
 	return nil
 }
 
-// listPairedNodes returns the nodes whose groups do not survive the loss of every single member.
-func listPairedNodes(status *genpinv1.ClusterStatus) (names []string) {
-	isPaired := func(group *genpinv1.GroupStatus) bool { return len(group.GetPairedMembers()) > 0 }
+// listReducedNodes returns the nodes whose groups do not survive the loss of every single member.
+func listReducedNodes(status *genpinv1.ClusterStatus) (names []string) {
+	isReduced := func(group *genpinv1.GroupStatus) bool { return len(group.GetNonVoters()) > 0 }
 	for _, coordinator := range status.GetCoordinators() {
-		if isPaired(coordinator.Group) {
+		if isReduced(coordinator.Group) {
 			names = append(names, coordinator.Node)
 		}
 	}
 	for _, outbox := range status.GetOutboxNodes() {
-		if slices.ContainsFunc(outbox.Groups, isPaired) {
+		if slices.ContainsFunc(outbox.Groups, isReduced) {
 			names = append(names, outbox.Node)
 		}
 	}
 	return names
 }
 
-// WaitForPlacement waits until every node serves and is unpaired, no shard moves, and every replica is in sync.
+// WaitForPlacement waits until every node serves and votes, no shard moves, and every replica is in sync.
 func (o *Operator) WaitForPlacement(ctx context.Context) error {
 	expectedCount := 0
 	for _, spec := range o.Config.ListNodes() {
@@ -124,13 +124,13 @@ func (o *Operator) WaitForPlacement(ctx context.Context) error {
 				inSyncCount++
 			}
 		}
-		pairedNodes := listPairedNodes(status)
-		if len(leader.GetMoves()) == 0 && inSyncCount == expectedCount && len(pairedNodes) == 0 {
+		reducedNodes := listReducedNodes(status)
+		if len(leader.GetMoves()) == 0 && inSyncCount == expectedCount && len(reducedNodes) == 0 {
 			return nil
 		}
 		if wait.Sleep(ctx, pollInterval) != nil {
-			return fmt.Errorf("%d replicas are in sync, expected %d; the unfinished moves are %v, and the paired nodes %v",
-				inSyncCount, expectedCount, leader.GetMoves(), pairedNodes)
+			return fmt.Errorf("%d replicas are in sync, expected %d; the unfinished moves are %v, and the nodes that know of a demotion %v",
+				inSyncCount, expectedCount, leader.GetMoves(), reducedNodes)
 		}
 	}
 }

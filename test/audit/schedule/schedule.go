@@ -39,7 +39,7 @@ type Options struct {
 	Interval time.Duration
 	// RecoveryTimeout bounds the wait for the nodes after an episode.
 	RecoveryTimeout time.Duration
-	// LostMemberFraction is the fraction of a Raft group's episodes in which a member stays away until the others have paired.
+	// LostMemberFraction is the fraction of a Raft group's episodes in which a member stays away until the others have demoted it.
 	LostMemberFraction float64
 	// Upgrade is nil unless the cluster starts with a previous release. No shard moves and no member is lost before its end.
 	Upgrade *Upgrade

@@ -133,6 +133,12 @@ func (n *Network) SetDelay(from, to *Machine, delay time.Duration) {
 	n.change(func() { n.delays[route{from, to}] = delay })
 }
 
+// GetDelay returns the last argument of SetDelay, or 0.
+func (n *Network) GetDelay(from, to *Machine) (delay time.Duration) {
+	n.change(func() { delay = n.delays[route{from, to}] })
+	return delay
+}
+
 func (n *Network) drawLatency(from, to *Machine) time.Duration {
 	return n.delays[route{from, to}] + minLatency + time.Duration(n.random.Int64N(int64(minLatency)))
 }

@@ -90,7 +90,7 @@ func newLocalCommand() *cobra.Command {
 	flags.IntVar(&shardsPerHost, "shards-per-host", 3, "shards of each host at the start; they move if this is below --shard-count")
 	flags.IntVar(&local.Shape.PartitionCount, "partition-count", 4, "number of outbox partitions")
 	flags.BoolVar(&local.UsesTLS, "tls", false, "use TLS and a token")
-	flags.Float64Var(&local.LostMemberFraction, "lost-member-fraction", 0.15, "fraction of a Raft group's episodes in which a member stays away until the others have paired")
+	flags.Float64Var(&local.LostMemberFraction, "lost-member-fraction", 0.15, "fraction of a Raft group's episodes in which a member stays away until the others have demoted it")
 	flags.Float64Var(&local.WrongDisksFraction, "wrong-disks-fraction", 0, "fraction of a Raft group's episodes in which a majority starts on old or empty disks")
 	flags.IntVar(&local.SingleFaultCount, "single-fault-count", 8, "faults of one node after the load, during which no read may fail")
 	flags.IntVar(&local.Shape.OutboxSetCount, "outbox-set-count", 1, "number of outbox sets")

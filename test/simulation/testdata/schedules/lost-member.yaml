@@ -10,8 +10,8 @@ scenarios:
       - select second $group,!lost,!first
       - copy-disk first
       - isolate lost
-      - await-log first restart without the silent member
-      - await-log second restart without the silent member
+      - await-log first voters have changed
+      - await-log second voters have changed
       # An outbox node logs that for each of its groups.
       - wait 2s
       - kill second

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -9,8 +10,8 @@ import (
 
 const (
 	forever = 1 << 30
-	// pairingSteps suffices for two members to pair.
-	pairingSteps = 2 * defaultSilenceTicks * stepsPerTick
+	// demotionSteps suffices for the demotion of a silent member.
+	demotionSteps = 2 * defaultSilenceTicks * stepsPerTick
 )
 
 func (s *simulation) runSteps(count int) {
@@ -21,7 +22,7 @@ func (s *simulation) runSteps(count int) {
 
 // isolateNode cuts n off until step endStep. Its packets are lost or held until then.
 func (s *simulation) isolateNode(n *simulatedNode, endStep int) {
-	for _, peer := range s.voters {
+	for _, peer := range s.view.ListIDs() {
 		s.blockedUntil[[2]uint64{n.id, peer}] = endStep
 		s.blockedUntil[[2]uint64{peer, n.id}] = endStep
 	}
@@ -30,9 +31,9 @@ func (s *simulation) isolateNode(n *simulatedNode, endStep int) {
 func (s *simulation) requireProgress(t *testing.T, nodes ...*simulatedNode) {
 	t.Helper()
 	index := s.maxCommitIndex + 10
-	s.runSteps(pairingSteps / 4)
+	s.runSteps(demotionSteps / 4)
 	for _, n := range nodes {
-		require.Greater(t, n.applied.index, index, "member %d", n.id)
+		require.Greater(t, n.applied.index, index, "member %d%s", n.id, s.describeNodes())
 	}
 }
 
@@ -50,7 +51,7 @@ func runForEachRole(t *testing.T, run func(t *testing.T, s *simulation, a, b, c 
 func TestMembersRestartAfterTheThirdIsLost(t *testing.T) {
 	runForEachRole(t, func(t *testing.T, s *simulation, a, b, c *simulatedNode) {
 		s.crashNode(c, forever)
-		s.runSteps(pairingSteps)
+		s.runSteps(demotionSteps)
 		for _, restarted := range [][]*simulatedNode{{b}, {a}, {a, b}, {b}} {
 			for _, n := range restarted {
 				s.crashNode(n, s.step+20*int(n.id))
@@ -60,47 +61,44 @@ func TestMembersRestartAfterTheThirdIsLost(t *testing.T) {
 	})
 }
 
-func TestDiskFromBeforeThePairingLosesNothing(t *testing.T) {
+func TestDiskFromBeforeTheDemotionLosesNothing(t *testing.T) {
 	runForEachRole(t, func(t *testing.T, s *simulation, a, b, c *simulatedNode) {
 		oldDisk := b.fs.CrashClone(vfs.CrashCloneCfg{})
 		s.isolateNode(c, forever)
-		s.runSteps(pairingSteps)
+		s.runSteps(demotionSteps)
 		s.crashNode(b, s.step+1)
 		b.fs = oldDisk
 		s.requireProgress(t, a, b)
 
-		// Had b forgotten its guarantor, it would now commit with c, and a's guarantee would be false.
+		// Had b forgotten the demotion, it would now commit with c, and its next recovery would not ask c.
 		s.isolateNode(c, 0)
-		s.isolateNode(a, s.step+2*pairingSteps)
+		s.isolateNode(a, s.step+2*demotionSteps)
 		s.runSteps(10)
 		commitIndex := s.maxCommitIndex
-		s.runSteps(pairingSteps)
+		s.runSteps(demotionSteps)
 		require.Equal(t, commitIndex, s.maxCommitIndex)
 		require.Equal(t, []uint64{a.id}, b.member.listAwaitedPeers())
 
 		s.runUntilAllApply(commitIndex + 10)
-		s.runSteps(pairingSteps / 4)
-		for _, n := range s.nodes {
-			require.Zero(t, n.disk.pairing, "member %d", n.id)
-		}
+		s.runUntilAllVote()
 	})
 }
 
-func TestDiskFromAnEndedPairingIsNotTrusted(t *testing.T) {
+func TestDiskFromAnEndedDemotionIsNotTrusted(t *testing.T) {
 	runForEachRole(t, func(t *testing.T, s *simulation, a, b, c *simulatedNode) {
-		s.crashNode(c, s.step+pairingSteps+1)
-		s.runSteps(pairingSteps)
-		pairedDisk := a.fs.CrashClone(vfs.CrashCloneCfg{})
+		s.crashNode(c, s.step+demotionSteps+1)
+		s.runSteps(demotionSteps)
+		demotionDisk := a.fs.CrashClone(vfs.CrashCloneCfg{})
 		s.requireProgress(t, a, b, c)
 
 		// Only a and c have these entries, and a's old disk claims to have all that it and b need.
-		s.isolateNode(b, s.step+pairingSteps/4)
+		s.isolateNode(b, s.step+demotionSteps/4)
 		s.requireProgress(t, a, c)
-		s.crashNode(c, s.step+pairingSteps)
+		s.crashNode(c, s.step+demotionSteps)
 		s.crashNode(b, s.step+1)
 		s.crashNode(a, s.step+1)
-		a.fs = pairedDisk
-		s.runSteps(pairingSteps / 2)
+		a.fs = demotionDisk
+		s.runSteps(demotionSteps / 2)
 		require.False(t, a.member.isServing() || b.member.isServing())
 		s.runUntilAllApply(s.maxCommitIndex + 10)
 	})
@@ -111,26 +109,29 @@ func TestSkippingALostMemberEndsBothWaits(t *testing.T) {
 		// b restarts before a can know that b has committed nothing with c.
 		s.isolateNode(c, forever)
 		s.crashNode(b, s.step+1)
-		s.runSteps(pairingSteps)
+		s.runSteps(demotionSteps)
 		require.Equal(t, []uint64{c.id}, b.member.listAwaitedPeers())
 		require.False(t, b.member.canSkipPeer(a.id))
 		require.True(t, b.member.canSkipPeer(c.id))
 		b.member.skipPeer(c.id)
-		s.runSteps(pairingSteps)
+		s.runSteps(demotionSteps)
 		s.requireProgress(t, a, b)
 
-		// b's guarantor is lost before c returns.
+		// The other voter is lost before c returns.
 		s.crashNode(a, forever)
 		s.isolateNode(c, 0)
-		s.runSteps(pairingSteps)
+		s.runSteps(demotionSteps)
 		require.True(t, b.member.canSkipPeer(a.id))
 		b.member.skipPeer(a.id)
+		if c.member.canSkipPeer(a.id) {
+			c.member.skipPeer(a.id)
+		}
 		s.requireProgress(t, b, c)
 	})
 }
 
 // a and b have the same logs in both runs, and only the first may go on without c. See journal/bugs/bug-K25-restart-while-a-member-is-lost.md.
-func TestRestartBeforeThePairingCannotDetectAnOldDisk(t *testing.T) {
+func TestRestartBeforeTheDemotionCannotDetectAnOldDisk(t *testing.T) {
 	restartMember := func(hasOldDisk bool) (reports []report, skipSilentMember func()) {
 		s := newSimulation(1, 3, true)
 		s.runUntilAllApply(10)
@@ -145,11 +146,11 @@ func TestRestartBeforeThePairingCannotDetectAnOldDisk(t *testing.T) {
 		s.crashNode(b, s.step)
 		b.fs, b.hasLostData, a.resumeStep = disk, hasOldDisk, s.step
 		s.startNode(b)
-		for _, own := range []report{a.member.getReport(b.id), b.member.getReport(a.id)} {
+		for _, own := range []report{a.member.getReportWithTerms(), b.member.getReportWithTerms()} {
 			own.incarnation = 0 // It is random.
 			reports = append(reports, own)
 		}
-		s.runSteps(pairingSteps)
+		s.runSteps(demotionSteps)
 		require.Equal(t, []uint64{c.id}, b.member.listAwaitedPeers())
 		return reports, func() {
 			b.member.skipPeer(c.id)
@@ -164,35 +165,59 @@ func TestRestartBeforeThePairingCannotDetectAnOldDisk(t *testing.T) {
 	skipWithOldDisk()
 }
 
-// answerPoll gives m the response of a dependent with id 2 to a new poll.
-func answerPoll(m *member, dependentReport report) {
-	nonce := m.pairing.nextNonce
-	m.pairing.pollPeer(2, 1)
-	dependentReport.isDependent = true
-	m.receive(message{from: 2, kind: kindPairingResponse, nonce: nonce, report: dependentReport})
-	m.pairing.guaranteeIfCaughtUp(2)
+func TestGroupOfFiveSurvivesRestartsAfterOneIsLost(t *testing.T) {
+	for lostIndex := range 5 {
+		s, nodes := newGroupOfFive()
+		s.crashNode(nodes[lostIndex], forever)
+		others := slices.Delete(nodes, lostIndex, lostIndex+1)
+		// The first restart does not wait for the demotion: three others serve, and commit it.
+		s.crashNode(others[0], s.step+1)
+		s.replaceDisk(others[0])
+		s.runSteps(demotionSteps)
+		s.requireProgress(t, others...)
+		for _, restarted := range [][]*simulatedNode{others[1:2], others[2:], others} {
+			for _, n := range restarted {
+				s.crashNode(n, s.step+20*int(n.id))
+			}
+			s.requireProgress(t, others...)
+		}
+	}
 }
 
-// A dependent that voted for the lost member would vote again in that term, if it took a lower one from its guarantor.
-func TestGuaranteeWaitsForTheTermOfTheDependentsVote(t *testing.T) {
+func TestSecondSilentVoterIsNotDemoted(t *testing.T) {
+	s, nodes := newGroupOfFive()
+	s.crashNode(nodes[3], forever)
+	s.crashNode(nodes[4], forever)
+	s.runSteps(3 * demotionSteps)
+	require.Equal(t, 4, nodes[0].member.configuration.voters.countMembers())
+	s.requireProgress(t, nodes[:3]...)
+
+	// The demoted one needs no report of the other, and then takes its place.
+	demoted, lost := nodes[3], nodes[4]
+	if nodes[0].member.configuration.voters.contains(demoted.id) {
+		demoted, lost = lost, demoted
+	}
+	demoted.resumeStep = 0
+	s.requireProgress(t, demoted)
+	require.Equal(t, s.founding.voters.removeMember(lost.id), nodes[0].member.configuration.voters)
+}
+
+func TestNobodyIsDemotedUntilChangesAreEnabled(t *testing.T) {
+	runForEachRole(t, func(t *testing.T, s *simulation, a, b, c *simulatedNode) {
+		a.member.areChangesEnabled = false
+		b.member.areChangesEnabled = false
+		s.crashNode(c, forever)
+		s.runSteps(demotionSteps)
+		require.Len(t, a.disk.configurations, 1)
+		require.Len(t, b.disk.configurations, 1)
+	})
+}
+
+// A member of 1f8b8a7 may ignore one peer until the other has answered its poll.
+func TestPollOfTheReleasedVersionIsAnsweredWithoutAGuarantee(t *testing.T) {
 	s := newSimulation(1, 3, true)
 	s.runUntilAllApply(5)
 	m := s.nodes[0].member
-	answerPoll(m, report{term: m.log.hardState.term + 1})
-	require.Zero(t, m.pairing.stored.dependents)
-	m.log.hardState.term++
-	m.pairing.guaranteeIfCaughtUp(2)
-	require.True(t, m.pairing.stored.dependents.contains(2))
-}
-
-// The new incarnation may have an old disk, and is told that it has no guarantor.
-func TestRestartOfTheDependentCancelsAPendingGuarantee(t *testing.T) {
-	s := newSimulation(1, 3, true)
-	s.runUntilAllApply(5)
-	m := s.nodes[0].member
-	answerPoll(m, report{term: m.log.hardState.term + 1})
-	m.receive(message{from: 2, kind: kindReportRequest, nonce: 1, report: report{incarnation: 7}})
-	m.log.hardState.term++
-	m.pairing.guaranteeIfCaughtUp(2)
-	require.Zero(t, m.pairing.stored.dependents)
+	m.receive(message{from: 2, kind: kindPairingRequest, nonce: 7})
+	require.Equal(t, []message{{from: 1, to: 2, kind: kindPairingResponse, nonce: 7, report: report{incarnation: m.incarnation}}}, m.outgoing)
 }

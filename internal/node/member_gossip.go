@@ -1,0 +1,130 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/membership/membershippb"
+	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/internal/wal"
+)
+
+const (
+	// viewWaitDuration is how long ExchangeViews waits for a change. The caller then asks another member, in case this
+	// one is cut off from its group.
+	viewWaitDuration = 2 * time.Second
+	// firstViewsTimeout delays the start of a node that reaches no member of the other role.
+	firstViewsTimeout = 500 * time.Millisecond
+	// viewsFileName has the committed views, which a node needs to find its peers after a restart of all.
+	viewsFileName = "members"
+)
+
+// followViews keeps a call of ExchangeViews open to one member of each group, until ctx ends. Members learn the views of
+// their own group from its log, so a change reaches every node within a round trip.
+func (d *Dialer) followViews(ctx context.Context) {
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	for viewIndex := range d.GetMembers().ListViews() {
+		callers.Go(func() { d.followView(ctx, viewIndex) })
+	}
+}
+
+func (d *Dialer) followView(ctx context.Context, viewIndex int) {
+	failureCount := 0
+	for index := rand.IntN(int(membership.MaxID)); ctx.Err() == nil; index++ {
+		before := d.GetMembers()
+		peers := before.ListViews()[viewIndex].ListPeerNames(d.callerName)
+		due := wait.AfterAligned(viewWaitDuration / 2)
+		if len(peers) > 0 {
+			callContext, cancel := context.WithTimeout(ctx, viewWaitDuration+memberCallTimeout)
+			err := d.exchangeViews(callContext, peers[index%len(peers)], true)
+			cancel()
+			hasChanged := !slices.Equal(before.ListVersions(), d.GetMembers().ListVersions())
+			if failureCount++; hasChanged || err != nil && failureCount < len(peers) {
+				continue
+			}
+		}
+		failureCount = 0
+		_ = wait.Receive(ctx, due)
+	}
+}
+
+// fetchFirstViews returns once a member of the other role has answered, or none can. The disks of this node and its
+// peers may all be from before their group grew.
+func (n *Node) fetchFirstViews(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, firstViewsTimeout)
+	defer cancel()
+	others := n.GetMembers().Coordinators
+	if n.Spec.Role == cluster.RoleCoordinator {
+		others = n.GetMembers().OutboxSets[0]
+	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, name := range others.ListNames() {
+		calls.Go(func() {
+			if n.ExchangeViews(ctx, name) == nil {
+				cancel()
+			}
+		})
+	}
+}
+
+func (n *Node) getViewsPath() string {
+	return n.FS.PathJoin(n.Config.GetNodeDirectory(n.Spec), viewsFileName)
+}
+
+// loadViews carries on without a damaged file, because the other nodes have the views too.
+func (n *Node) loadViews() {
+	var stored membershippb.MembershipViews
+	data, err := wal.ReadFile(n.FS, n.getViewsPath())
+	if err == nil {
+		err = errors.Join(stored.UnmarshalVT(data), n.mergeViews(&stored))
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		n.Logger.Warn("cannot read the stored members; asking the nodes of the cluster file", "error", err)
+	}
+}
+
+// storeViews writes the views after each change, until ctx ends.
+func (n *Node) storeViews(ctx context.Context) {
+	stored := n.initial.ListVersions()
+	for isLast := false; ; {
+		members, changed := n.WatchMembers()
+		var retry <-chan time.Time
+		if !slices.Equal(members.ListVersions(), stored) {
+			data, err := members.EncodeNewerViews(nil).MarshalVT()
+			if err = errors.Join(err, wal.WriteFile(n.FS, n.getViewsPath(), data)); err == nil {
+				stored = members.ListVersions()
+			} else {
+				n.Logger.Warn("cannot store the members", "error", err)
+				retry = time.After(5 * viewWaitDuration)
+			}
+		}
+		if isLast {
+			return
+		}
+		select {
+		case <-changed:
+		case <-retry:
+		case <-ctx.Done():
+			isLast = true
+		}
+	}
+}
+
+// maintainViews follows and stores the views until ctx ends.
+func (n *Node) maintainViews(ctx context.Context) {
+	var storing sync.WaitGroup
+	defer storing.Wait()
+	if n.Directory != "" {
+		storing.Go(func() { n.storeViews(ctx) })
+	}
+	n.followViews(ctx)
+}

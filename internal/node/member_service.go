@@ -1,0 +1,152 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/membership/membershippb"
+)
+
+// MemberHost is the replication.Host of an outbox node or a coordinator.
+type MemberHost interface {
+	SetMembers(membership.View)
+	ChangeMembers(context.Context, func(membership.View) (membership.View, error)) error
+}
+
+// GetOwnView returns the view of this outbox node's set, or that of the coordinators.
+func (n *Node) GetOwnView() membership.View { return n.GetMembers().ListViews()[n.getViewIndex()] }
+
+// MergeOwnView adopts a view that the node's MemberHost has.
+func (n *Node) MergeOwnView(view membership.View) { n.mergeView(n.getViewIndex(), view) }
+
+// CanChangeMembers reports whether every node can read a configuration entry.
+func (n *Node) CanChangeMembers() bool { return n.formatGuard.clusterVersion.Load() >= format.V4 }
+
+// AttachHost gives host each view of its group before the rest of the node sees it, and the requests for changes.
+func (n *Node) AttachHost(host MemberHost) {
+	n.memberService.host.Store(&host)
+	n.setOnChange(func(members membership.Cluster) { host.SetMembers(members.ListViews()[n.getViewIndex()]) })
+}
+
+func (n *Node) getViewIndex() int { return GetViewIndex(n.Spec.Role, n.Spec.Set) }
+
+// memberService implements MembershipService.
+type memberService struct {
+	membershippb.UnimplementedMembershipServiceServer
+	node *Node
+	host atomic.Pointer[MemberHost]
+}
+
+// ExchangeViews implements MembershipService.
+func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb.ExchangeViewsRequest,
+) (*membershippb.ExchangeViewsResponse, error) {
+	// A node that has no history yet may be part of a new cluster, and the caller a survivor of the previous one.
+	if s.node.observedHistoryID.Load() != 0 {
+		if err := s.node.mergeViews(request.Newer); err != nil {
+			return nil, status.Error(codes.InvalidArgument, err.Error())
+		}
+	}
+	members, changed := s.node.WatchMembers()
+	if request.MayWait && slices.Equal(members.ListVersions(), request.Versions) {
+		select {
+		case <-changed:
+		case <-time.After(viewWaitDuration):
+		case <-ctx.Done():
+		}
+		members = s.node.GetMembers()
+	}
+	return &membershippb.ExchangeViewsResponse{
+		HistoryId: s.node.observedHistoryID.Load(), Versions: members.ListVersions(), Newer: members.EncodeNewerViews(request.Versions),
+	}, nil
+}
+
+// GetClusterFile implements MembershipService.
+func (s *memberService) GetClusterFile(context.Context, *membershippb.GetClusterFileRequest,
+) (*membershippb.GetClusterFileResponse, error) {
+	content, err := s.node.Config.Marshal()
+	return &membershippb.GetClusterFileResponse{Content: content, Views: s.node.GetMembers().EncodeNewerViews(nil)}, err
+}
+
+// ChangeMembers implements MembershipService.
+func (s *memberService) ChangeMembers(ctx context.Context, request *membershippb.ChangeMembersRequest,
+) (*membershippb.ChangeMembersResponse, error) {
+	n := s.node
+	host := s.host.Load()
+	change := membership.Change{
+		Add: membership.DecodeMember(request.Add), Remove: request.Remove, IsGateway: request.IsGateway,
+		HistoryID: n.observedHistoryID.Load(),
+	}
+	if host == nil || change.HistoryID == 0 {
+		return nil, apierror.New(apierror.NotLeader, "%s has not heard the outbox's leader yet", n.Name)
+	}
+	err := (*host).ChangeMembers(ctx, func(view membership.View) (membership.View, error) {
+		if err := format.Require(n.formatGuard.clusterVersion.Load(), format.V4, "a change of members"); err != nil {
+			return view, err
+		}
+		err := n.checkChange(n.GetMembers().WithView(n.getViewIndex(), view), change)
+		if err == nil {
+			view, err = view.Apply(change)
+		}
+		if err != nil {
+			return view, status.Error(codes.InvalidArgument, err.Error())
+		}
+		return view, nil
+	})
+	if status.Code(err) == codes.Unknown {
+		return nil, apierror.New(apierror.NotLeader, "%s: %v", n.Name, err)
+	}
+	return &membershippb.ChangeMembersResponse{Views: n.GetMembers().EncodeNewerViews(nil)}, err
+}
+
+// checkChange refuses what the view of this node's group cannot see to be wrong.
+func (n *Node) checkChange(members membership.Cluster, change membership.Change) error {
+	if change.IsGateway && n.Spec.Role != cluster.RoleCoordinator {
+		return fmt.Errorf("the coordinators record the gateways, but %s is an outbox node", n.Name)
+	}
+	added := change.Add
+	if added.Name == "" {
+		return nil
+	}
+	if err := n.Config.CheckAddedNode(added.Name, added.Address, added.Site); err != nil {
+		return err
+	}
+	siblings := members.ListViews()[n.getViewIndex()].ListMembers()
+	if change.IsGateway {
+		siblings = members.ListGateways()
+	}
+	isSibling := slices.ContainsFunc(siblings, func(member membership.Member) bool { return member.Name == added.Name })
+	if members.FindNode(added.Name).Name != "" && !isSibling {
+		return fmt.Errorf("the name %q belongs to a node of another role or outbox set", added.Name)
+	}
+	for _, other := range members.ListNodes() {
+		staysAtAddress := other.Name != added.Name && other.Name != change.Remove && other.State != membership.StateLeaving
+		if other.Address == added.Address && staysAtAddress {
+			return fmt.Errorf("the address %s belongs to %s", added.Address, other.Name)
+		}
+	}
+	return nil
+}
+
+// checkCallerIsMember refuses a removed outbox node or coordinator, which may not know of its removal.
+func (n *Node) checkCallerIsMember(callerName string) error {
+	members := n.GetMembers()
+	if callerName == "" || members.GetHistoryID() == 0 || members.FindNode(callerName).Name != "" {
+		return nil
+	}
+	for _, view := range members.ListViews() {
+		if view.FindRemoved(callerName).ID != 0 {
+			return apierror.New(apierror.IdentityMismatch, "node %q was removed from the cluster", callerName)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,130 @@
+package replication
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/bilmora/genpin/internal/membership"
+)
+
+// groupHealth is what a leader knows of the members of its view.
+type groupHealth struct {
+	leader uint64
+	// responsive members answer the leader. It is one of them.
+	responsive memberSet
+	// caughtUp members are responsive, and have what was committed an election timeout ago.
+	caughtUp memberSet
+	// silent members have sent this leader nothing for the silence timeout. One that recovers is not silent.
+	silent memberSet
+}
+
+// planVoters returns voters with the one change that brings them nearer to view, or voters themselves.
+//
+// No result reduces the size of a quorum, unless an operator has removed a member without a successor.
+func planVoters(voters memberSet, view membership.View, health groupHealth) memberSet {
+	target := selectMembers(view, membership.StateActive, membership.StateJoining)
+	if promotable := target & health.caughtUp &^ voters; promotable != 0 {
+		return voters.addMember(promotable.listIDs()[0])
+	}
+	// A leader hands over before it is removed.
+	for _, id := range (voters &^ target).removeMember(health.leader).listIDs() {
+		remaining := voters.removeMember(id)
+		keepsCopies := remaining.countMembers() >= min(target.countMembers(), 2)
+		if successorID := view.FindByID(id).SuccessorID; successorID != 0 {
+			// Until its successor votes, a member that still works adds to the failures that the group survives.
+			isDispensable := voters.contains(successorID) || health.silent.contains(id)
+			keepsCopies = isDispensable && remaining.getQuorumSize() >= target.getQuorumSize()
+		}
+		if keepsCopies && remaining.hasQuorum(health.responsive) {
+			return remaining
+		}
+	}
+	// Of an odd number of voters one can go, and a commit still needs as many copies.
+	if silent := voters & health.silent; silent != 0 && voters.countMembers()%2 == 1 {
+		return voters.removeMember(silent.listIDs()[0])
+	}
+	return voters
+}
+
+// canProposeConfiguration reports whether this member leads, and has committed the latest configuration and an entry of its term.
+func (m *member) canProposeConfiguration() bool {
+	committed, _ := m.log.terms.getID(m.commitIndex)
+	isEstablished := m.election.isLeader && committed.term == m.log.hardState.term
+	return isEstablished && !m.handover.isTransferring && m.log.configurations.getLatest().id.index <= m.commitIndex
+}
+
+// reconfigure appends the configuration that is due, if any. A leader calls it at every tick.
+func (m *member) reconfigure() {
+	if !m.canProposeConfiguration() {
+		return
+	}
+	latest := m.log.configurations.getLatest()
+	next := configuration{voters: latest.voters, previousVoters: latest.previousVoters, view: m.view}
+	if latest.isChange {
+		_, _ = m.proposeConfiguration(next) // The next tick repeats a dropped proposal.
+		return
+	}
+	// A log with a configuration shows that every member can read one.
+	if !m.areChangesEnabled && latest.id.index == 0 {
+		return
+	}
+	next.previousVoters = latest.voters
+	next.voters = m.configuration.voters // That includes a restored voter.
+	if next.voters == latest.voters {
+		next.voters = planVoters(latest.voters, m.view, m.getGroupHealth())
+	}
+	next.isChange = next.voters != latest.voters
+	// Recording a view keeps every later leader from acting on an older one.
+	if next.isChange || m.view.GetVersion() > latest.view.GetVersion() && m.view.IsChanging() {
+		_, _ = m.proposeConfiguration(next)
+	}
+}
+
+func (m *member) getGroupHealth() groupHealth {
+	health := groupHealth{leader: m.id, responsive: newMemberSet(m.id)}
+	hasLedThroughSilence := m.tickCount-m.election.leadershipTick >= m.contacts.silenceTicks
+	pastCommitIndex := max(m.handover.pastCommitIndexes[electionTicks-1], m.election.firstIndex)
+	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		switch {
+		case id == m.id:
+		case m.contacts.isSilent(id):
+			// Followers do not hear each other.
+			if hasLedThroughSilence {
+				health.silent = health.silent.addMember(id)
+			}
+		case m.isResponsive(id) && m.peers[id].acceptedIncarnation != 0:
+			health.responsive = health.responsive.addMember(id)
+			if progress.Match >= pastCommitIndex {
+				health.caughtUp = health.caughtUp.addMember(id)
+			}
+		}
+	})
+	return health
+}
+
+// proposeView appends an entry that commits view. It requires canProposeConfiguration and getSettledConfiguration.
+func (m *member) proposeView(view membership.View) (entryID, error) {
+	next := newFirstConfiguration(m.log.configurations.getLatest().voters)
+	next.view = view
+	return m.proposeConfiguration(next)
+}
+
+func (m *member) proposeConfiguration(next configuration) (entryID, error) {
+	next.pastVoters = m.log.configurations.getLatest().pastVoters&m.configuration.members | next.voters
+	return m.proposeEntries([]*raftpb.Entry{{Type: configurationType.Enum()}}, [][]byte{next.marshal()})
+}
+
+// completeChanges returns the successor of view without the changes that every group has settled, or view itself.
+// settled has each group's getSettledConfiguration.
+func completeChanges(view membership.View, settled []*configuration) membership.View {
+	return view.CompleteChanges(func(member membership.Member) bool {
+		for _, group := range settled {
+			isRecorded := group != nil && group.view.GetVersion() == view.GetVersion()
+			if !isRecorded || group.voters.contains(member.ID) != (member.State == membership.StateJoining) {
+				return false
+			}
+		}
+		return true
+	})
+}
