@@ -177,6 +177,7 @@ func (r *readRouter) handleMessage(gateway int, batch resultBatch, now time.Dura
 	state.isDisconnected = false
 	if batch.isOverloaded {
 		state.throttle.recordOverload(max(state.attemptCount-len(batch.results), 0), now, r.random)
+		state.silence.quietUntil = now + overloadMemory
 	} else {
 		state.throttle.recordResults(len(batch.results))
 	}

@@ -402,6 +402,23 @@ func TestOverloadedGatewayThatFallsSilentGetsFewReads(t *testing.T) {
 	require.Less(t, s.sentCounts[0], 20)
 }
 
+func TestOverloadedGatewayIsPingedLater(t *testing.T) {
+	s := newSimulation(1)
+	s.isThrottling = func(int) bool { return true }
+	s.run(10 * time.Millisecond)
+	pingCount := 0
+	s.behaviors[0] = func(id uint64) (time.Duration, *Error) {
+		if id == 0 {
+			pingCount++
+		}
+		return never, nil
+	}
+	s.run(overloadMemory - 20*time.Millisecond)
+	require.Zero(t, pingCount)
+	s.run(pingDelay)
+	require.Equal(t, 1, pingCount)
+}
+
 func TestStreamThatAnswersPingsIsKept(t *testing.T) {
 	s := newSimulation(1)
 	s.behaviors[0] = func(id uint64) (time.Duration, *Error) {

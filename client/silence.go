@@ -23,6 +23,8 @@ type silenceDetector struct {
 	startTime time.Duration
 	// pingTimeout is 0 until the first timeout of this silence.
 	pingTimeout time.Duration
+	// quietUntil postpones the ping of an overloaded gateway, for which it is as much work as a read.
+	quietUntil time.Duration
 }
 
 func (d *silenceDetector) recordRequest(now time.Duration) {
@@ -43,10 +45,14 @@ func (d *silenceDetector) recordTimeout(now time.Duration) {
 }
 
 func (d *silenceDetector) recordMessage(now time.Duration, owesResults bool) {
-	*d = silenceDetector{isWaiting: owesResults, startTime: now}
+	*d = silenceDetector{isWaiting: owesResults, startTime: now, quietUntil: d.quietUntil}
 }
 
 func (d *silenceDetector) recordEnd() { *d = silenceDetector{} }
+
+func (d *silenceDetector) isSilent(now time.Duration) bool {
+	return d.isPinged || (d.isWaiting && now > d.startTime+pingDelay)
+}
 
 func (d *silenceDetector) hasTimedOut() bool { return d.pingTimeout > 0 }
 
@@ -58,7 +64,7 @@ func (d *silenceDetector) getDeadline() time.Duration {
 	case d.isPinged:
 		return d.startTime + d.getPingTimeout()
 	case d.isWaiting:
-		return d.startTime + pingDelay
+		return max(d.startTime+pingDelay, d.quietUntil)
 	}
 	return never
 }

@@ -50,7 +50,7 @@ func (g *gatewayState) shouldWithhold(now time.Duration) bool {
 	if !t.isOverloaded(now) {
 		return false
 	}
-	if g.silence.isPinged {
+	if g.silence.isSilent(now) {
 		t.overloadedUntil = now + overloadMemory
 	}
 	if t.remainingCount > 0 && now < t.throttledUntil {

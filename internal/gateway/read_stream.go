@@ -127,7 +127,7 @@ func (r *readStream) receiveRequests() error {
 
 // decodeMessage adds the requests of a ContextRequestBatch to r.batch, which it submits whenever that is full.
 func (r *readStream) decodeMessage(message []byte) error {
-	r.arrivedDuringOverload = r.driver.isOverloaded.Load()
+	r.arrivedDuringOverload = r.gateDelay > overloadGateDelay || r.driver.isOverloaded.Load()
 	requests := wire.Reader{Rest: message}
 	for len(requests.Rest) > 0 {
 		if len(r.batch) == 0 {
@@ -202,7 +202,7 @@ func (r *readStream) appendRead(reads []*read.Read, requests *wire.Reader, now t
 	}
 	decoded := r.decodeDelayedRequest(body, now, read.LimitTimeout(time.Duration(timeoutMilliseconds)*time.Millisecond), delay)
 	decoded.ID = id
-	decoded.ShouldThrottle = r.gateDelay > maxGateDelay/2
+	decoded.ShouldThrottle = r.gateDelay > overloadGateDelay
 	decoded.IsPing = body == nil
 	decoded.Traceparent = string(traceparent)
 	return append(reads, decoded)

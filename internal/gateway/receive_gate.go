@@ -12,8 +12,10 @@ import (
 const (
 	// admissionsPerPoll streams pass a receiveGate in each round of the network poller.
 	admissionsPerPoll = 64
-	// The requests of a stream that has waited for maxGateDelay are refused, and from half of that it is throttled.
-	maxGateDelay = 200 * time.Millisecond
+	// A stream that has waited for overloadGateDelay is throttled, and its requests have arrived during overload. After
+	// maxGateDelay they are refused undecoded, which keeps the wait below the time after which clients check a stream.
+	overloadGateDelay = 100 * time.Millisecond
+	maxGateDelay      = 400 * time.Millisecond
 )
 
 // receiveGate gives the responses of stores and coordinators priority over new requests. See journal/gateway-overload.md.

@@ -15,7 +15,9 @@ const (
 	// Overload ends after endPeriodCount periods in which no client was refused or throttled. That outlasts a client's pause.
 	endPeriodCount = 6
 	// maxQueueDelay is the longest expected wait for which a read is admitted during overload.
-	maxQueueDelay = 25 * time.Millisecond
+	maxQueueDelay = 75 * time.Millisecond
+	// Clients are throttled from 1/throttleDivisor of that wait on. The rest absorbs what they send meanwhile.
+	throttleDivisor = 6
 	// minAdmittedTurns keeps the queue from running empty when the throughput is low.
 	minAdmittedTurns = 32
 	// An epoch of SendClock lasts epochPeriodCount periods, or overloadedEpochPeriodCount during overload, when no request
@@ -108,10 +110,10 @@ func (d *OverloadDetector) ShouldRefuse(turnCount int) bool {
 }
 
 // ShouldThrottle decides, during overload, whether a client whose next read would start after turnCount others is asked to withhold reads.
-// That begins at half the queue length at which reads are refused, because a refusal costs two messages and the request
+// That begins long before reads are refused, because a refusal costs two messages and the request
 // to throttle, which accompanies a result, none.
 func (d *OverloadDetector) ShouldThrottle(turnCount int) bool {
-	return d.ShouldRefuse(2 * turnCount)
+	return d.ShouldRefuse(throttleDivisor * turnCount)
 }
 
 // GetEpoch returns the epoch for SendClock. It counts periods, so it does not advance while the process is paused.

@@ -2,6 +2,7 @@ package loop
 
 import (
 	"slices"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -29,7 +30,7 @@ func (l *Loop) Submit(client *Client, r *read.Read, arrivedDuringOverload bool) 
 		l.finishRead(t, r.Err)
 	case l.isStopped:
 		l.finishRead(t, errStopped)
-	case client.isClosed.Load():
+	case t.isAbandoned():
 		l.finishRead(t, errCanceled)
 	case arrivedDuringOverload && l.shouldRefuse(t):
 		l.finishRead(t, errOverloaded)
@@ -121,6 +122,8 @@ func (l *Loop) startQueuedReads() {
 			t = l.findResumableWalk()
 		}
 		switch {
+		case t.isAbandoned():
+			l.finishRead(t, errCanceled)
 		case l.now-t.phaseStart > t.deadline-l.now:
 			// A read that started now might reach its deadline, with an error that names a healthy shard.
 			l.finishRead(t, errOverloaded)
@@ -261,6 +264,8 @@ type deadlineScan struct {
 	index             int
 	stride            int
 	hasExpiredAttempt bool
+	// skipTimes is indexed like Loop.tasks. A scan skips each read until then, so that a long queue costs no cache misses.
+	skipTimes []time.Duration
 }
 
 // expireReads ends those of the next few reads that are canceled or past their deadline, and resumes those that
@@ -268,18 +273,24 @@ type deadlineScan struct {
 func (l *Loop) expireReads() {
 	scan := &l.scan
 	if scan.index == 0 {
-		*scan = deadlineScan{index: len(l.tasks), stride: max(len(l.tasks)/checksPerScan+1, minScanStride)}
+		*scan = deadlineScan{index: len(l.tasks), stride: max(len(l.tasks)/checksPerScan+1, minScanStride), skipTimes: scan.skipTimes}
 	}
 	// The scan runs downwards, because removeTask fills an index with the last task.
 	scan.index = min(scan.index, len(l.tasks))
 	for range min(scan.stride, scan.index) {
 		scan.index--
+		if l.now < l.scan.skipTimes[scan.index] {
+			continue
+		}
 		t := l.tasks[scan.index]
+		if t.phase == phaseQueued && t.attempt == 0 {
+			l.scan.skipTimes[scan.index] = min(t.deadline, l.now+maintenancePeriod)
+		}
 		if l.hasBlockedGraphShard {
 			t.checkRounds()
 		}
 		switch {
-		case t.client.isClosed.Load() || t.read.IsCanceled.Load():
+		case t.isAbandoned():
 			l.finishRead(t, errCanceled)
 		case l.now < t.deadline && (t.isAwaitingHead() || t.phase == phaseSelecting && l.shouldTrustLease(t)):
 			l.scheduleRead(t, l.hasFreePermit(t))

@@ -111,6 +111,9 @@ func (t *task) isAwaitingHead() bool {
 	return t.phase == phaseSelecting && !t.isAwaitingConfirmation && !t.isAwaitingPublication
 }
 
+// isAbandoned reports whether nobody waits for the result.
+func (t *task) isAbandoned() bool { return t.client.isClosed.Load() || t.read.IsCanceled.Load() }
+
 // hasWaitedLong reports whether the read has waited for its generation for more than half of its timeout.
 func (t *task) hasWaitedLong() bool { return t.waitTime > (t.deadline-t.pin.ArrivedAt)/2 }
 
@@ -137,6 +140,7 @@ func (l *Loop) addTask(client *Client, r *read.Read) *task {
 	t.pin.ArrivedAt = r.Span.Start
 	t.waitTime = r.EarlierDelays.WaitTime
 	l.tasks = append(l.tasks, t)
+	l.scan.skipTimes = append(l.scan.skipTimes, 0)
 	return t
 }
 
@@ -145,6 +149,8 @@ func (l *Loop) removeTask(t *task) {
 	last := l.tasks[len(l.tasks)-1]
 	last.index = t.index
 	l.tasks[t.index] = last
+	l.scan.skipTimes[t.index] = l.scan.skipTimes[len(l.tasks)-1]
+	l.scan.skipTimes = l.scan.skipTimes[:len(l.tasks)-1]
 	l.tasks[len(l.tasks)-1] = nil
 	l.tasks = l.tasks[:len(l.tasks)-1]
 	*t = task{}
@@ -177,6 +183,7 @@ func (l *Loop) setPhase(t *task, next phase) {
 	}
 	t.phase = next
 	t.phaseStart = l.now
+	l.scan.skipTimes[t.index] = 0
 	switch next {
 	case phaseQueued:
 		t.position = l.queue.Push(t.getFlow(), t)

@@ -81,7 +81,7 @@ class Link:
         if self.check is not None:
             return self.activity_time + _CHECK_TIMEOUT_SECONDS
         if not self.is_pinged:
-            return self.activity_time + PING_DELAY_SECONDS
+            return max(self.activity_time + PING_DELAY_SECONDS, self.throttle.quiet_until)
         doubling_count = min(self.endpoint.silent_connection_count, _MAX_DOUBLING_COUNT)
         deadline = self.activity_time + PING_TIMEOUT_SECONDS * (1 << doubling_count)
         if self._replaces_silent_link:  # the ping may wait behind an upload again
@@ -154,9 +154,8 @@ class Multiplexer:
                 return
             self._links[endpoint, call.method] = link
             self._watcher.watch_link(link)
-        if link.throttle.should_withhold(
-            is_probe or call.has_several_attempts, len(link.attempts), link.is_pinged, now
-        ):
+        is_silent = link.is_pinged or (bool(link.attempts) and now > link.activity_time + PING_DELAY_SECONDS)
+        if link.throttle.should_withhold(is_probe or call.has_several_attempts, len(link.attempts), is_silent, now):
             if not is_probe:
                 self._advance_call(call, call.handle_withholding(endpoint, now), now)
             return

@@ -27,6 +27,8 @@ class Throttle:
         self._throttled_until = 0.0
         self._overloaded_until = 0.0
         self._window = 0
+        self.quiet_until = 0.0
+        """Postpones the ping of an overloaded gateway, for which it is as much work as a read."""
 
     def record_results(self, result_count: int, is_overloaded: bool, attempt_count: int, now: float) -> None:
         """Take results that arrive while attempt_count reads, including their own, are unanswered."""
@@ -36,6 +38,7 @@ class Throttle:
         self._remaining_count = _THROTTLED_READ_COUNT
         self._throttled_until = now + _THROTTLE_TIMEOUT_SECONDS * random.uniform(0.5, 1)
         self._overloaded_until = now + _OVERLOAD_MEMORY_SECONDS
+        self.quiet_until = self._overloaded_until
         self._window = max(attempt_count - result_count, 0) + 1
 
     def should_withhold(self, is_copy: bool, attempt_count: int, is_silent: bool, now: float) -> bool:
