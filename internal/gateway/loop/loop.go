@@ -172,8 +172,6 @@ type Loop struct {
 	checkedAt    time.Duration
 	maintainedAt time.Duration
 	restartCount int
-	// cacheMissCount is the cache's count at the previous maintenance.
-	cacheMissCount int
 }
 
 // New returns a Loop that has begun to connect.
@@ -274,9 +272,8 @@ func (l *Loop) runChecks() {
 }
 
 func (l *Loop) runMaintenance() {
-	missCount := l.options.Cache.GetStatistics().MissCount
-	l.overload.ObserveCacheMisses(missCount - l.cacheMissCount)
-	l.cacheMissCount = missCount
+	l.overload.ObserveCacheMisses(l.workspace.RequestedBodyCount)
+	l.workspace.RequestedBodyCount = 0
 	l.overload.EndPeriod(l.queue.GetRunnableCount(), l.now-l.maintainedAt)
 	l.router.CheckHosts(l.maintainedAt)
 	l.confirmer.CheckMembers()

@@ -70,6 +70,8 @@ type Workspace struct {
 	Cache *cache.Cache
 	// MaxWorkBytes bounds the sum of an attempt's request, results and documents, and with it its time and memory.
 	MaxWorkBytes int
+	// RequestedBodyCount counts the bodies that no cache had, until the loop resets it.
+	RequestedBodyCount int
 
 	vertices walk.Pool
 	// The remaining fields are scratch memory.

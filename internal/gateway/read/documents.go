@@ -229,6 +229,7 @@ func (r *Read) collectBodies() *apierror.Error {
 }
 
 func (r *Read) requestBody(index, byteLimit int) {
+	r.workspace.RequestedBodyCount++
 	lookup := &r.workspace.lookup
 	*lookup = storewire.Lookup{Key: r.documents.entries[index].ID, Subkeys: storewire.EmptySubkey, ByteLimit: byteLimit}
 	r.addLookup(bodyPart, index, genpinv1.Store_STORE_DOCUMENT, lookup)
