@@ -141,7 +141,7 @@ func newSimulation(t *testing.T, shape topology) *simulation {
 		pending: map[*read.Read]*submission{}, servers: map[string]*server{},
 		term: 1, published: firstGeneration, proposed: firstGeneration, supersededAt: map[uint64]time.Duration{},
 	}
-	config := &cluster.Config{ClusterID: "simulation", LeaseTTL: time.Minute, GrantWindow: time.Second, Gateways: make([]*cluster.Node, 1)}
+	config := &cluster.Config{ClusterID: "simulation", LeaseTTL: time.Minute, GrantWindow: time.Second, Gateways: []*cluster.Node{{Name: "gateway-0"}}}
 	s.addCoordinators(config)
 	s.addHosts(config)
 	documents := &genpinv1.DocumentSchema{Dimension: 1, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT}
