@@ -15,9 +15,9 @@ const (
 	// Overload ends after endPeriodCount periods in which no client was refused or throttled. That outlasts a client's pause.
 	endPeriodCount = 6
 	// maxQueueDelay is the longest expected wait for which a read is admitted during overload.
-	maxQueueDelay = 75 * time.Millisecond
+	maxQueueDelay = 50 * time.Millisecond
 	// Clients are throttled from 1/throttleDivisor of that wait on. The rest absorbs what they send meanwhile.
-	throttleDivisor = 6
+	throttleDivisor = 4
 	// minAdmittedTurns keeps the queue from running empty when the throughput is low.
 	minAdmittedTurns = 32
 	// An epoch of SendClock lasts epochPeriodCount periods, or overloadedEpochPeriodCount during overload, when no request
