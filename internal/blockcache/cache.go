@@ -1,7 +1,7 @@
 // Package blockcache keeps immutable byte blocks outside the Go heap, within a size limit.
 //
-// Eviction is CLOCK with a counter: a read raises a block's counter, the hand lowers it, and a block is evicted at 0.
-// So a block that is read often outlasts any number that are read once.
+// Eviction is CLOCK with a counter, the block's priority: a read raises it by several steps, each pass of the hand lowers
+// it by one, and a block is evicted at 0. So a block that is read often outlasts any number that are read once.
 package blockcache
 
 import (
@@ -13,10 +13,12 @@ import (
 )
 
 const (
-	// A value of the table is a block's address, with its counter in the bits above.
-	addressMask = 1<<arena.AddressBits - 1
-	counterUnit = 1 << arena.AddressBits
-	maxCounter  = 3
+	// A value of the table is a block's address, with its priority in the bits above.
+	addressMask  = 1<<arena.AddressBits - 1
+	priorityUnit = 1 << arena.AddressBits
+	// A read raises a priority by readPriority, up to maxPriority. See journal/disk-engine.md.
+	readPriority = 8
+	maxPriority  = 31
 	// blockOverheadBytes is a block's share of the table, and its header in the arena.
 	blockOverheadBytes = 32
 	// A block above 1/maxBlockDivisor of the capacity is not cached, because it would evict too many others.
@@ -46,8 +48,8 @@ func New(capacityBytes int64) *Cache { return &Cache{capacityBytes: capacityByte
 func (c *Cache) AppendBlock(buffer []byte, key uint64) (extended []byte, isCached bool) {
 	c.table.Visit(key, func(stored *atomic.Uint64) {
 		value := stored.Load()
-		if value/counterUnit < maxCounter {
-			stored.Store(value + counterUnit)
+		if value/priorityUnit <= maxPriority-readPriority {
+			stored.Store(value + readPriority*priorityUnit)
 		}
 		buffer = append(buffer, c.memory.Bytes(arena.Address(value&addressMask))...)
 		isCached = true
@@ -55,17 +57,20 @@ func (c *Cache) AppendBlock(buffer []byte, key uint64) (extended []byte, isCache
 	return buffer, isCached
 }
 
-// Prefetch reports whether the block of key is cached, and starts loading it into the processor's cache.
-func (c *Cache) Prefetch(key uint64) (isCached bool) {
+// Prefetch returns the priority of the block of key, if that is cached, and starts loading it into the processor's cache.
+func (c *Cache) Prefetch(key uint64) (priority int, isCached bool) {
 	c.table.Visit(key, func(stored *atomic.Uint64) {
-		c.memory.PrefetchBlock(arena.Address(stored.Load()&addressMask), prefetchBytes)
+		value := stored.Load()
+		c.memory.PrefetchBlock(arena.Address(value&addressMask), prefetchBytes)
+		priority = int(value / priorityUnit)
 		isCached = true
 	})
-	return isCached
+	return priority, isCached
 }
 
-// Add caches a copy of block, and evicts others to make room. It does nothing if key is cached.
-func (c *Cache) Add(key uint64, block []byte) {
+// Add caches a copy of block, and evicts others to make room. It does nothing if key is cached. priority is 0 for a
+// block that is not known to be needed again.
+func (c *Cache) Add(key uint64, block []byte, priority int) {
 	byteCount := int64(len(block)) + blockOverheadBytes
 	if byteCount > min(c.capacityBytes/maxBlockDivisor, arena.MaxBlockBytes) {
 		return
@@ -78,7 +83,7 @@ func (c *Cache) Add(key uint64, block []byte) {
 	for c.usedBytes.Load()+byteCount > c.capacityBytes {
 		c.advanceHandLocked()
 	}
-	c.table.Set(key, uint64(c.memory.Store(block))+counterUnit)
+	c.table.Set(key, uint64(c.memory.Store(block))+uint64(priority)*priorityUnit)
 	c.usedBytes.Add(byteCount)
 }
 
@@ -88,8 +93,8 @@ func (c *Cache) advanceHandLocked() {
 	if key == 0 {
 		return
 	}
-	if value := stored.Load(); value >= counterUnit {
-		stored.Store(value - counterUnit)
+	if value := stored.Load(); value >= priorityUnit {
+		stored.Store(value - priorityUnit)
 	} else {
 		c.removeLocked(key)
 	}

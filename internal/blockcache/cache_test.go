@@ -19,11 +19,11 @@ func TestFrequentBlocksOutlastAScan(t *testing.T) {
 	defer cache.Close()
 	missCount := 0
 	for step := range uint64(50_000) {
-		cache.Add(frequentCount+1+step, createBlock(step))
+		cache.Add(frequentCount+1+step, createBlock(step), 0)
 		key := 1 + step%frequentCount
 		if _, isCached := cache.AppendBlock(nil, key); !isCached {
 			missCount++
-			cache.Add(key, createBlock(key))
+			cache.Add(key, createBlock(key), 0)
 		}
 		require.LessOrEqual(t, cache.GetUsedBytes(), int64(capacityBytes))
 	}
@@ -46,7 +46,7 @@ func TestConcurrentReadsReturnTheirOwnBlock(t *testing.T) {
 				block, isCached := cache.AppendBlock(nil, key)
 				switch {
 				case !isCached:
-					cache.Add(key, createBlock(key))
+					cache.Add(key, createBlock(key), 0)
 				case !bytes.Equal(createBlock(key), block):
 					assert.Failf(t, "wrong block", "key %d", key)
 				case key%8 == 0:

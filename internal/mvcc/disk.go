@@ -25,6 +25,9 @@ const (
 	bucketFlag      = 1 << (8*bucketHashBytes - 1)
 	ownerFlag       = bucketFlag >> 1
 
+	// writerPriority keeps a block that Apply has read in the cache until the next Flush needs it again.
+	writerPriority = 2
+
 	defaultLeafBytes    = 32 << 10
 	defaultSegmentBytes = 1 << offsetBits
 )
@@ -128,6 +131,7 @@ func NewDiskEngine(pool *DiskPool, fs vfs.FS, directory string) *DiskEngine {
 	}
 	e.view.Store(&diskView{segments: map[uint32]*segment{}})
 	e.rememberedGeneration.Store(maxGeneration)
+	e.writerSession.priority = writerPriority
 	return e
 }
 

@@ -168,6 +168,17 @@ func splitPointer(pointers []byte) (first historyPointer, rest []byte) {
 	return historyPointer{pointers[0], generation, location(binary.LittleEndian.Uint64(rest))}, rest[locationBytes:]
 }
 
+// findHistory returns the location of the first of pointers that begins at or below generation, or 0.
+func findHistory(pointers []byte, generation uint64) location {
+	for len(pointers) > 0 {
+		var pointer historyPointer
+		if pointer, pointers = splitPointer(pointers); pointer.oldestGeneration <= generation {
+			return pointer.location
+		}
+	}
+	return 0
+}
+
 // trimPointers returns the pointers that have not expired at floor. The first ends at endGeneration.
 func trimPointers(pointers []byte, endGeneration, floor uint64) []byte {
 	rest := pointers

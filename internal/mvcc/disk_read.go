@@ -43,8 +43,9 @@ type readScratch struct {
 	// cursors has an element for each memtable of the view.
 	cursors     [2]memtableCursor
 	startSubkey []byte
-	// leafBytes is the size of the leaf that was visited last.
-	leafBytes int
+	// leafBytes is the size of the leaf that was visited last, and laterEntries follow the one that is being visited.
+	leafBytes    int
+	laterEntries []byte
 }
 
 // treeLevel is a node and its current entry. The node is the block of cacheKey.
@@ -183,17 +184,12 @@ func (s *DiskSession) findVisibleVersion(e *DiskEngine, newest *nodeEntry, gener
 	if newest.generation <= generation {
 		return newest, nil
 	}
-	for pointers := newest.history; len(pointers) > 0; {
-		var pointer historyPointer
-		pointer, pointers = splitPointer(pointers)
-		if pointer.oldestGeneration > generation {
-			continue
-		}
-		if s.history, err = s.appendBlock(s.history[:0], e.describeBlock(pointer.location)); err != nil {
+	for target := findHistory(newest.history, generation); target != 0; {
+		if s.history, err = s.appendBlock(s.history[:0], e.describeBlock(target)); err != nil {
 			return nil, err
 		}
-		var entries []byte
-		for pointers, entries = splitField(s.history); len(entries) > 0; {
+		pointers, entries := splitField(s.history)
+		for target = findHistory(pointers, generation); len(entries) > 0; {
 			entries = s.superseded.decodeNext(entries)
 			if s.superseded.generation <= generation {
 				return &s.superseded, nil
@@ -248,6 +244,7 @@ func (s *DiskSession) visitNode(e *DiskEngine, target location, depth int, visit
 		case order > 0 && !span.reaches(entry):
 			err = errStop
 		case isLeaf && order >= 0:
+			s.laterEntries = rest
 			err = visit(entry)
 		case !isLeaf && !isFollowedByStart(*entry, rest, span):
 			s.prefetchChildren(e, *entry, rest)
@@ -341,11 +338,31 @@ func (d *diskScan) addTreeEntry(newest *nodeEntry) error {
 	if isShadowed, err := d.addMemtableVersions(newest); err != nil || isShadowed {
 		return err
 	}
+	if newest.generation > d.generation {
+		d.prefetchHistory(*newest)
+	}
 	visible, err := d.session.findVisibleVersion(d.engine, newest, d.generation)
 	if err != nil {
 		return err
 	}
 	return d.addVersion(newest.subkey, visible)
+}
+
+// prefetchHistory queues the history of the leaf's next subkeys, if that of entry is not at hand.
+func (d *diskScan) prefetchHistory(entry nodeEntry) {
+	s := d.session
+	prefetch := func() (isAtHand bool) {
+		target := findHistory(entry.history, d.generation)
+		return entry.generation <= d.generation || target == 0 || s.prefetchBlock(d.engine.describeBlock(target))
+	}
+	if prefetch() {
+		return
+	}
+	for rest := s.laterEntries; len(rest) > 0; prefetch() {
+		if rest = entry.decodeNext(rest); !s.span.reaches(&entry) {
+			return
+		}
+	}
 }
 
 // addMemtableVersions adds the memtables' subkeys through that of last, or all if last is nil. It reports whether they have

@@ -12,6 +12,8 @@ const (
 	maxNodeEntries = 64
 	// A history block ends once it exceeds 1/historyBlockDivisor of a leaf's size.
 	historyBlockDivisor = 8
+	// Only reads with a lease need history, and only for a while, so it has a lower priority in the cache than its bucket.
+	historyPriorityDivisor = 4
 	// pauseInterval is the number of buckets between two calls of rewriter.pause.
 	pauseInterval = 64
 	// maxWindowCount bounds the buckets whose roots are read at once.
@@ -32,8 +34,9 @@ type rewriter struct {
 	rememberedGeneration uint64
 	// victims are the segments whose blocks are rewritten even without changes.
 	victims map[uint32]*segment
-	// isCached says whether new blocks enter the cache.
+	// isCached says whether the bucket's new blocks enter the cache. They inherit the priority of its root.
 	isCached     bool
+	priority     int
 	writtenBytes int64
 
 	// roots are the changes of the index, and retiredKeys the cache keys of replaced blocks, that publishAll makes.
@@ -87,9 +90,14 @@ func (r *rewriter) rewriteAll(changes []bucketChanges) error {
 func (r *rewriter) rewriteBucket(changes bucketChanges, root location) (err error) {
 	r.bucket = changes.bucket
 	r.memory = r.memory[:0]
-	if r.victims != nil {
+	r.priority = 0
+	wasCached := false
+	if root != 0 {
 		read := r.engine.describeBlock(root)
-		r.isCached = r.engine.pool.cache.Prefetch(read.getCacheKey())
+		r.priority, wasCached = r.engine.pool.cache.Prefetch(read.getCacheKey())
+	}
+	if r.victims != nil {
+		r.isCached = wasCached
 	}
 	entries, height, err := r.rewriteNode(r.entries[:0], root, changes.versions, true)
 	if err != nil {
@@ -407,7 +415,11 @@ func (r *rewriter) addBlock(w *segmentWriter, kind itemKind, generation uint64) 
 	w.segment.generation = max(w.segment.generation, generation)
 	r.writtenBytes += int64(len(r.payload))
 	if r.isCached {
-		r.engine.pool.cache.Add(w.segment.getCacheKey(written.getOffset()), r.payload)
+		priority := r.priority
+		if w.isHistory {
+			priority /= historyPriorityDivisor
+		}
+		r.engine.pool.cache.Add(w.segment.getCacheKey(written.getOffset()), r.payload, priority)
 	}
 	return written, nil
 }

@@ -36,7 +36,8 @@ var (
 type DiskSession struct {
 	// IsNonBlocking makes a read return ErrNotCached instead of waiting for the disk. The block is prefetched.
 	IsNonBlocking bool
-	// skipsCache keeps the blocks that are read out of the cache.
+	// The blocks that are read enter the cache with priority, unless skipsCache is set.
+	priority   int
 	skipsCache bool
 
 	pending      []blockRead
@@ -125,7 +126,8 @@ func (s *DiskSession) prefetchBlock(read blockRead) (isAtHand bool) {
 	if read.segment == nil {
 		return false
 	}
-	if key := read.getCacheKey(); read.engine.pool.cache.Prefetch(key) || s.loaded[key] != nil {
+	key := read.getCacheKey()
+	if _, isCached := read.engine.pool.cache.Prefetch(key); isCached || s.loaded[key] != nil {
 		return true
 	}
 	if s.hasRoom() {
@@ -232,7 +234,7 @@ func (s *DiskSession) acceptBlock(read *blockRead, request *blockio.Request) err
 	}
 	s.loaded[read.getCacheKey()] = payload
 	if !s.skipsCache {
-		e.pool.cache.Add(read.getCacheKey(), payload)
+		e.pool.cache.Add(read.getCacheKey(), payload, s.priority)
 	}
 	return nil
 }
