@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,7 +65,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
 	metrics := newMetrics(n.Metrics, documents)
 	loops := &loopPool{clock: clock, dialer: n.Dialer, overflow: large, metrics: metrics}
-	loops.scaler.MaxLoopCount = min(runtime.GOMAXPROCS(0)/processorsPerLoop, largeLoop)
+	loops.scaler.MaxLoopCount = min(node.GetMaxProcessorCount()/processorsPerLoop, largeLoop)
 	configure(loops)
 	reads := &readService{
 		clock:        clock,

@@ -96,7 +96,11 @@ func (p *loopPool) rescale(ctx context.Context) (readCount int) {
 		busyTime += time.Duration(member.driver.busyTime.Swap(0))
 		readCount += member.readCount
 	}
+	previousCount := p.scaler.GetLoopCount()
 	p.scaler.ObservePeriod(busyTime, now-p.scaledAt)
+	if count := p.scaler.GetLoopCount(); count != previousCount {
+		node.RequestProcessors(count*processorsPerLoop + 1)
+	}
 	p.scaledAt = now
 	for index, member := range p.members {
 		if index < p.scaler.GetLoopCount() || member.readCount > 0 {

@@ -18,6 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/loop"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
@@ -68,6 +69,7 @@ type readStream struct {
 }
 
 func (s *readService) serveReadStream(_ any, stream grpc.ServerStream) error {
+	node.PrefaultHeap()
 	r := &readStream{service: s, stream: stream, hasResults: make(chan struct{}, 1)}
 	r.sender, _ = stream.(direct.Sender)
 	r.caller = newCaller(r, direct.GetConnection(stream.Context()), s.unsent)

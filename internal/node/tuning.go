@@ -1,10 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"math"
 	"net"
 	"os"
 	"runtime"
+	"sync/atomic"
+	"unsafe"
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/offheap"
@@ -13,6 +16,7 @@ import (
 const (
 	// gatewayProcessorCount covers the loop, the writes of its messages and of its results, and large reads.
 	gatewayProcessorCount = 4
+	prefaultedHeapSize    = 256 * cluster.MiB
 	hugeHeapSize          = 512 * cluster.MiB
 )
 
@@ -20,18 +24,49 @@ const (
 // data then collects garbage once for every len(heapBallast) bytes allocated instead of every 4 MiB.
 var heapBallast []byte
 
+// TuneRuntime sets these, unless the environment takes precedence or the process runs several nodes. Then they are 0.
+var (
+	baseProcessorCount int
+	maxProcessorCount  int
+	// unmappedHeap is the address at which the heap will grow, until PrefaultHeap takes it.
+	unmappedHeap atomic.Uintptr
+)
+
+// GetMaxProcessorCount returns the most processors that RequestProcessors can provide.
+func GetMaxProcessorCount() int { return cmp.Or(maxProcessorCount, runtime.GOMAXPROCS(0)) }
+
+// RequestProcessors raises GOMAXPROCS to count, or lowers it again as far as the value of TuneRuntime. A change stops all
+// goroutines for a moment.
+func RequestProcessors(count int) {
+	if maxProcessorCount > 0 {
+		runtime.GOMAXPROCS(min(max(count, baseProcessorCount), maxProcessorCount))
+	}
+}
+
+// PrefaultHeap maps, once and in the background, the memory that a gateway's first seconds under load would otherwise fault in
+// within its loops. See journal/gateway-loops.md.
+func PrefaultHeap() {
+	if address := unmappedHeap.Swap(0); address != 0 {
+		go offheap.PopulatePages(address, int(prefaultedHeapSize))
+	}
+}
+
 // TuneRuntime sets GOMAXPROCS and the minimum heap for a process that runs only the given node. The environment
 // variables GOMAXPROCS, GOGC and GOMEMLIMIT take precedence. See journal/process-runtime.md.
 func TuneRuntime(config *cluster.Config, spec *cluster.Node) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(getProcessorCount(config, spec, runtime.GOMAXPROCS(0)))
+		maxProcessorCount = runtime.GOMAXPROCS(0)
+		baseProcessorCount = getProcessorCount(config, spec, maxProcessorCount)
+		runtime.GOMAXPROCS(baseProcessorCount)
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		heapBallast = make([]byte, getBallastSize(spec))
 		runtime.KeepAlive(heapBallast)
 		if spec.Role == cluster.RoleGateway {
 			// The heap reuses these addresses first. In small pages, most cached bodies cost a TLB miss.
-			offheap.AdviseHugePages(make([]byte, hugeHeapSize))
+			heap := make([]byte, hugeHeapSize)
+			offheap.AdviseHugePages(heap)
+			unmappedHeap.Store(uintptr(unsafe.Pointer(unsafe.SliceData(heap))))
 			runtime.GC()
 		}
 	}

@@ -5,7 +5,10 @@ package cache
 import (
 	"bytes"
 	"hash/maphash"
+	"math/bits"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/hashindex"
@@ -15,6 +18,8 @@ import (
 
 const (
 	segmentBytes = 256 << 10
+	// The cache misses of lookupChunkSize lookups overlap.
+	lookupChunkSize = 32
 	// A small budget has smaller segments. One that exceeded it would be allocated and dropped for every body.
 	minSegmentCount = 8
 	// cacheEntryOverheadBytes is the index's memory for one body.
@@ -49,7 +54,7 @@ type Statistics struct {
 // the garbage collector sees one pointer per segment. The oldest segment is dropped first; a body that is used
 // shortly before that is appended again.
 type Cache struct {
-	mutex        sync.Mutex
+	mutex        sync.RWMutex
 	budget, size int
 	seed         maphash.Seed
 	locations    hashindex.Table[bodyLocation]
@@ -59,20 +64,14 @@ type Cache struct {
 	// deadBytes is the part of size that no location refers to.
 	deadBytes int
 	bodyCollector
-	lookupCount int
-	missCount   int
-	// Scratch memory.
+	lookupCount atomic.Int64
+	missCount   atomic.Int64
+	// header is scratch memory.
 	header []byte
-	found  []foundBody
 }
 
 // bodyLocation is a range of a cache segment.
 type bodyLocation struct{ segment, start, end uint32 }
-
-type foundBody struct {
-	key uint64
-	bodyLocation
-}
 
 type cacheSegment struct {
 	data      []byte
@@ -103,35 +102,54 @@ func (c *Cache) getVersion(id []byte, generation uint64) documentVersion {
 	return documentVersion{maphash.Bytes(c.seed, id), generation}
 }
 
-// FindBodies sets the body of each hit that is cached. Nearly every access misses the CPU's caches, so each
-// kind of access has its own short loop, in which the misses overlap.
+// FindBodies sets the body of each hit that is cached. Several calls run concurrently.
 func (c *Cache) FindBodies(hits []Entry) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.found = c.found[:0]
-	for i := range hits {
-		key := c.getVersion(hits[i].ID, hits[i].Generation).getKey()
-		c.locations.Prefetch(key)
-		c.found = append(c.found, foundBody{key: key})
+	c.lookupCount.Add(int64(len(hits)))
+	for chunk := range slices.Chunk(hits, lookupChunkSize) {
+		for agingMask := c.findChunk(chunk); agingMask != 0; agingMask &= agingMask - 1 {
+			c.appendAgain(&chunk[bits.TrailingZeros32(agingMask)])
+		}
 	}
-	for i := range c.found {
-		if location, exists := c.locations.Get(c.found[i].key); exists {
-			c.found[i].bodyLocation = location
+}
+
+// findChunk sets bit i of agingMask if the body of hits[i] will be dropped soon. Nearly every access misses the CPU's
+// caches, so each kind of access has its own short loop, in which the misses overlap.
+func (c *Cache) findChunk(hits []Entry) (agingMask uint32) {
+	var keys [lookupChunkSize]uint64
+	for i := range hits {
+		keys[i] = c.getVersion(hits[i].ID, hits[i].Generation).getKey()
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	for _, key := range keys[:len(hits)] {
+		c.locations.Prefetch(key)
+	}
+	isNearlyFull := c.size > c.budget*3/4
+	for i := range hits {
+		if location, exists := c.locations.Get(keys[i]); exists {
 			hits[i].Body = c.getBody(location)
 			arena.PrefetchValue(&hits[i].Body[0])
+			if isNearlyFull && int(location.segment-c.firstSegment) < len(c.segments)/4 {
+				agingMask |= 1 << i
+			}
 		}
 	}
-	c.lookupCount += len(hits)
-	for i, found := range c.found {
-		h := &hits[i]
-		c.encodeHeader(h.ID, h.Generation)
-		if !bytes.HasPrefix(h.Body, c.header) {
+	var headerBuffer [128]byte
+	for i := range hits {
+		if h := &hits[i]; !bytes.HasPrefix(h.Body, AppendHeader(headerBuffer[:0], h.ID, h.Generation)) {
 			h.Body = nil // it is missing, or another document has the same key
-			c.missCount++
-		} else if int32(found.segment-c.firstSegment) < int32(len(c.segments)/4) && c.size > c.budget*3/4 {
-			h.Body = c.appendBody(c.getVersion(h.ID, h.Generation), h.Body[len(c.header):])
+			agingMask &^= 1 << i
+			c.missCount.Add(1)
 		}
 	}
+	return agingMask
+}
+
+func (c *Cache) appendAgain(h *Entry) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.header = c.header[:0]
+	h.Body = c.appendBody(c.getVersion(h.ID, h.Generation), h.Body)
 }
 
 // AddBody converts a StoredDocument to an encoded Document without its score, caches that and returns it.
@@ -191,5 +209,6 @@ func (c *Cache) getBody(location bodyLocation) []byte {
 func (c *Cache) GetStatistics() Statistics {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return Statistics{Bytes: c.size, HitCount: c.lookupCount - c.missCount, MissCount: c.missCount}
+	missCount := int(c.missCount.Load())
+	return Statistics{Bytes: c.size, HitCount: int(c.lookupCount.Load()) - missCount, MissCount: missCount}
 }

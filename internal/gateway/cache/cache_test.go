@@ -2,7 +2,9 @@ package cache
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,4 +56,32 @@ func TestCacheBelowOneSegmentKeepsBodies(t *testing.T) {
 	hits := []Entry{{ID: []byte("a"), Generation: 1}}
 	cache.FindBodies(hits)
 	require.NotNil(t, hits[0].Body)
+}
+
+func TestLookupsBesideEvictionsFindOnlyTheirOwnBody(t *testing.T) {
+	cache := New(segmentBytes)
+	var workers sync.WaitGroup
+	for worker := range uint64(4) {
+		workers.Go(func() {
+			random := rand.New(rand.NewPCG(worker, 0))
+			for range 5000 {
+				number := random.IntN(300)
+				hits := []Entry{{ID: fmt.Append(nil, number), Generation: 1 + random.Uint64N(2)}}
+				text := strings.Repeat(fmt.Sprint(number, hits[0].Generation), number)
+				stored, _ := (&genpinv1.StoredDocument{Text: text}).MarshalVT()
+				cache.FindBodies(hits)
+				if hits[0].Body == nil {
+					hits[0].Body = cache.AddBody(hits[0].ID, hits[0].Generation, stored)
+				}
+				var document genpinv1.Document
+				if document.UnmarshalVT(hits[0].Body) != nil || document.Id != string(hits[0].ID) || document.Text != text {
+					t.Errorf("document %s of generation %d has the body %q", hits[0].ID, hits[0].Generation, hits[0].Body)
+					return
+				}
+				cache.CollectBodies(2)
+			}
+		})
+	}
+	workers.Wait()
+	require.Positive(t, cache.GetStatistics().HitCount)
 }
