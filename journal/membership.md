@@ -16,8 +16,4 @@ A Raft id was a member's index in the sorted names, pairing computed the third m
 Pairing is now `pairingProtocol`, with its own state and three calls to its member, so that demotion can replace it as a whole. Recovery builds its own requests and final write. Both stay in package `replication`,
 because packages of their own would have to export its log's types.
 
-## What online changes still need
-
-- `Node.Members` is set once. `Dialer.Dial`, `GetEndpoints`, the layout header and `genpin skip-member` still read the cluster file.
-- A log refuses a view with other ids, and no entry changes the configuration. See the comment on `InitialState`.
-- Ids end at 63, because pairing stores sets as bits. Nothing sets `Site` yet.
+[Changing members online](raft-membership.md) builds on this.

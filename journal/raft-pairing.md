@@ -1,5 +1,7 @@
 # Restarting while a member is gone
 
+[Demotion](raft-membership.md) has replaced pairing. Its code is in release 1f8b8a7.
+
 ## Problem
 
 [Recovery](raft-recovery.md) asks all other members, because any of them may hold the only other copy of what this member acknowledged. So after one machine

@@ -32,7 +32,8 @@
 // with its publication. If no member of that majority is in a later term than the leader's, no later leader can have
 // published anything before the requests were sent. The gateway counts the answers itself, which saves the leader's
 // round trip to its followers. A member raises its term before it votes, and does not count while it recovers. A request
-// takes no lock and waits for no disk.
+// takes no lock and waits for no disk. The majority is of the voters that the leader names in its answer, so it follows
+// every change of members at once.
 //
 // # Retention
 //

@@ -3,6 +3,13 @@
 //
 // A Node exists only for a data directory that is locked and belongs to it. It accepts no connection before
 // Serve, and no handler is running once Serve has returned, except an HTTP handler that is about to.
+//
+// # Members
+//
+// GetMembers has the newest views that the node knows (package membership). They start as those of the cluster file.
+// An outbox node or coordinator learns its own group's from the log. Every node keeps a call open to one member of each
+// group, which returns at a change, and stores the result. A wrong or outdated view costs only availability: a Raft group
+// takes its voters from its log, and a gateway from the leader's answer.
 package node
 
 import (

@@ -2,7 +2,7 @@
 //
 // The outbox's partitions and sequencer, and the coordinators, are such groups. Elections and log replication are those
 // of etcd/raft. This package adds the log on disk, the transport, and the protocols below, which remove Raft's assumption
-// that a disk keeps what was synced.
+// that a disk keeps what was synced, and change a group's members.
 //
 // # Guarantees
 //
@@ -28,13 +28,14 @@
 //     ProposeInTerm. An error from that means that the entry will never be applied. ErrUnknownOutcome from
 //     Proposal.Wait means that it may be.
 //  3. Call ReadBarrier before it answers from applied state, including a refusal. A deposed leader does not know that it is.
-//  4. Call AllowTrim on every member. Nothing is trimmed otherwise, because the outbox reads old entries as data.
+//  4. Call SetMembers with the views that other nodes report, and pass those of OnMembers on to them.
+//  5. Call AllowTrim on every member. Nothing is trimmed otherwise, because the outbox reads old entries as data.
 //
 // # Structure
 //
 // A member is a deterministic state machine without I/O or a clock. Its inputs are ticks, messages, proposals and
-// completed writes, and its outputs are messages, write requests and a commit index. It contains raft.RawNode, recovery
-// and pairingProtocol. A Group steps it under a mutex, from whichever goroutine has the input, and runs writes and Apply
+// completed writes, and its outputs are messages, write requests and a commit index. It contains raft.RawNode and
+// recovery. A Group steps it under a mutex, from whichever goroutine has the input, and runs writes and Apply
 // outside that mutex. The tests run the same member, disk and codec from a seed.
 //
 // Writes form one queue. A message that reports state, such as a vote, an acknowledgement or a recovery report, is
@@ -55,9 +56,9 @@
 //
 // An old disk looks like a current one, so every incarnation recovers before it votes, acknowledges or serves:
 //
-//  1. It asks all other members for a report: their incarnation, term, and the terms of their log. A majority is not
-//     enough. Any one peer may hold the only other copy of an entry that this member acknowledged, or may be a candidate
-//     that still counts this member's vote.
+//  1. It asks all other members for a report: their incarnation, term, latest configuration, and the terms of their log.
+//     It needs that of every voter of the electorate (see below). A majority is not enough. Any one voter may hold the
+//     only other copy of an entry that this member acknowledged, or may be a candidate that still counts its vote.
 //  2. It repeats that until two rounds in a row have the same incarnations. A peer that restarted during a round may
 //     have reported before it lost, or recovered, such an entry.
 //  3. It computes a verdict. It waits for an operator if a majority of the disks are empty, corrupt or foreign, or if
@@ -71,32 +72,57 @@
 // cycle, so that damage is found before the other copies are needed. A member that still serves gives up its damaged log
 // only while all its peers serve, and a probe ensures that two members do not do so at once.
 //
-// # Pairing
+// # Configurations
 //
-// Step 1 would keep a member from restarting while another is gone. In a group of three, the two that remain prepare for
-// that. Call them A and B, and the silent member C.
+// A configuration is a log entry that names the voters. Every other member of the view is a learner. A leader changes one
+// voter at a time, and the change takes effect on a member when that learns of its commit. The leader then appends the
+// same voters again, which settles the change once it is committed too: a majority now knows of the change, so no member
+// can win among the previous voters. Each configuration shows that its predecessor is committed, so a restarted member
+// is never more than one change behind its own log (memoryLog.InitialState).
 //
-//  1. B has not heard C for 200 ticks. It durably becomes A's dependent, and exchanges no more Raft messages with C.
-//  2. A learns that from a poll, with B's term and last entry. Once its own have reached those, it durably becomes B's
-//     guarantor. Every quorum with B now has A in it.
-//  3. If B restarts, A's report suffices. It also tells B of the dependency, which B's disk may predate.
-//  4. When B hears C again, it asks A for a release. It resumes with C once A has durably dropped the guarantee.
+// The electorate is the voters of the newest settled configuration and of a later one, in the most complete log that a
+// recovery hears of. Two more rules apply to step 1:
 //
-// A does the same towards B. If both restart, their reports suffice if both disks have the mutual guarantee, because at
-// most one of them is old. Until the release, the group cannot do without A or B, even if C is back.
+//   - A member outside the electorate needs only a serving majority that includes the leader. Nothing that it may have
+//     forgotten counts. So a new or demoted member can join while a voter is lost.
+//   - A member also needs every active member of its view that has never voted in that log. After a group has grown, all
+//     voters of an old configuration can have old disks, and still be a minority. If it learns of such a member only
+//     later, it recovers again. That was a cold start, so the application has exposed nothing yet, provided that its
+//     check includes an exchange of views.
+//
+// # Demotion
+//
+// Step 1 would keep a member from restarting while a voter is gone. So a leader demotes a voter that has been silent for
+// 200 ticks, and promotes it again once it has caught up. It demotes only one of an odd number, so a commit still needs two
+// of three copies, or three of five. With five, a member that restarts before the demotion waits only until the three
+// others have committed it. With three it must wait for the silent one, which may have the only copy of its entries.
+//
+// # Changing the members
+//
+// The groups of a Host share a membership.View. ChangeMembers commits the next one as a configuration of the first group,
+// with members marked as joining or leaving. Each group's leader then follows it (planVoters): it promotes a joining
+// member that has caught up, and removes a leaving one after its successor votes. A leaving leader hands over first. Once
+// all groups have settled that, the first group's leader commits a view without the marks. Every step follows from the
+// committed view and the group's log, so a change survives any crash, and needs no process that drives it.
+//
+// A log is identified by its founders, the members of the first view. If every member's disk is empty, the group begins
+// anew with the members of the current view.
 //
 // # Skipping a member
 //
-// In every other case recovery waits until the silent member returns, possibly empty, or an operator skips it. The
+// Recovery waits until a silent voter is demoted or returns, possibly empty, or an operator skips it. The
 // skipped process may still run, and count a vote or an acknowledgement that the recovering member has forgotten. So if
-// the remaining peers are a majority, recovery first moves them all to a fence term: the highest reported term plus 2.
+// every quorum has one of the remaining peers, recovery first moves them all to a fence term: the highest reported term plus 2.
 // A member takes a candidate's term before it grants a pre-vote, and a candidate counts only the votes of the
 // incarnations that granted those. So an unheard candidate that can win is at most one term ahead, and the fence ends
 // its campaign as well as any leadership.
 //
+// If the voters have no majority without the skipped ones, the demoted member votes again at once. Quorums still
+// intersect, because its demotion had not reduced their size.
+//
 // # Cold starts
 //
-// A cold start is a recovery that finds neither a serving majority nor a serving guarantor. Nothing then vouches for
+// A cold start is a recovery that does not find a serving member in every quorum. Nothing then vouches for
 // the logs, which may all be old. The group continues in a new Raft epoch: a range of a million terms, entered at a random
 // term. So two continuations of the same disks share no term, and an entry's term and index identify its whole log.
 // An application can tell from a term that a cold start has happened, and must then verify its state before it extends it.

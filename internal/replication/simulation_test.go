@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bilmora/genpin/internal/leadership"
@@ -42,6 +43,8 @@ type simulatedNode struct {
 	hasServed bool
 	// skipped are the members that the running recovery skips.
 	skipped memberSet
+	// constantVoters have been in the true electorate throughout the running recovery.
+	constantVoters memberSet
 	// sendDelaySteps delays every packet of this node.
 	sendDelaySteps int
 	// resumeStep ends a pause or a downtime.
@@ -72,7 +75,9 @@ type simulation struct {
 	// initialView is that of the cluster file, and view the newest that any member has applied.
 	initialView, view membership.View
 	founding          configuration
-	proposedViews     []membership.View
+	// committedConfiguration is the newest that any member has applied.
+	committedConfiguration configuration
+	proposedViews          []membership.View
 	// nodes has id n at index n-1. It grows as members are added.
 	nodes   []*simulatedNode
 	step    int
@@ -97,8 +102,9 @@ type simulation struct {
 	// changesMembers adds an operator who adds, removes and replaces members (reconfiguration_test.go).
 	changesMembers bool
 
-	stateHashes    map[uint64]uint64 // by index
-	leaders        map[uint64]uint64 // incarnation by term
+	stateHashes    map[uint64]uint64    // by index
+	leaders        map[uint64]uint64    // incarnation by term
+	grantedVotes   map[uint64]hardState // the latest, by voter
 	maxCommitIndex uint64
 	// earlyLossCount counts the disks that were replaced before every member had served.
 	earlyLossCount int
@@ -110,6 +116,7 @@ func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
 	s := &simulation{
 		random: rand.New(rand.NewPCG(seed, uint64(size))), hasRecovery: hasRecovery, maxWriteSteps: 1, silenceTicks: defaultSilenceTicks,
 		packets: map[int][]packet{}, blockedUntil: map[[2]uint64]int{}, stateHashes: map[uint64]uint64{}, leaders: map[uint64]uint64{},
+		grantedVotes: map[uint64]hardState{},
 	}
 	var members []membership.Member
 	for id := range uint64(size) {
@@ -119,6 +126,7 @@ func newSimulation(seed uint64, size int, hasRecovery bool) *simulation {
 	s.initialView, err = membership.NewView(1, members)
 	s.requireNoError(err)
 	s.founding = newFoundingConfiguration(s.initialView.ListFounders())
+	s.committedConfiguration = s.founding
 	s.observeView(s.initialView)
 	return s
 }
@@ -172,6 +180,10 @@ func (s *simulation) injectFault() {
 	ids := s.view.ListIDs()
 	n := s.nodes[ids[s.random.IntN(len(ids))]-1]
 	outageEnd := s.step + 1 + s.random.IntN(s.maxOutageSteps)
+	if s.changesMembers && s.isDrawn(5) {
+		s.startUnheardCampaign(n, s.nodes[ids[s.random.IntN(len(ids))]-1])
+		return
+	}
 	switch s.random.IntN(9) {
 	case 0:
 		n.resumeStep = outageEnd // A pause.
@@ -209,6 +221,21 @@ func (s *simulation) injectFault() {
 	}
 }
 
+// startUnheardCampaign makes n a candidate whose messages reach only voter.
+func (s *simulation) startUnheardCampaign(n, voter *simulatedNode) {
+	if n.member == nil || !n.member.isServing() {
+		return
+	}
+	endStep := s.step + s.random.IntN(200)
+	for _, peer := range s.view.ListIDs() {
+		if peer != voter.id {
+			s.blockedUntil[[2]uint64{n.id, peer}] = endStep
+			s.blockedUntil[[2]uint64{peer, n.id}] = endStep
+		}
+	}
+	s.startCampaign(n.member)
+}
+
 // startCampaign omits the pre-vote, except where a fence relies on it. Only a leader can make a real member omit it.
 func (s *simulation) startCampaign(m *member) {
 	if s.skipsMembers {
@@ -237,6 +264,7 @@ func (s *simulation) crashNode(n *simulatedNode, restartStep int) {
 	if n.member == nil {
 		return
 	}
+	s.observeConfiguration(n.member)
 	var records []record
 	for _, request := range n.member.writes.active {
 		records = request.appendRecords(records)
@@ -310,6 +338,7 @@ func (s *simulation) startNode(n *simulatedNode) {
 	log.findChunkEnd = func(first, maxBytes uint64) uint64 { return min(findChunkEnd(first, maxBytes), first+chunkEntries) }
 	n.member, n.stateHashes = newMember(config, log), map[uint64]uint64{}
 	n.member.areChangesEnabled = true
+	n.constantVoters = s.getTrueElectorate()
 }
 
 func (s *simulation) runStep() {
@@ -380,6 +409,9 @@ func (s *simulation) deliverPacket(p packet) {
 func (s *simulation) sendPackets(n *simulatedNode) {
 	hasSentState := false
 	for _, outgoing := range n.member.outgoing {
+		if outgoing.raft.GetType() == raftpb.MsgVoteResp && !outgoing.raft.GetReject() {
+			s.grantedVotes[n.id] = hardState{term: outgoing.raft.GetTerm(), vote: outgoing.to}
+		}
 		switch outgoing.raft.GetType() {
 		case raftpb.MsgVote, raftpb.MsgVoteResp:
 			hasSentState = true
@@ -409,6 +441,10 @@ func (s *simulation) sendPackets(n *simulatedNode) {
 	if hasSentState && s.isDrawn(s.targetedLossPercent) {
 		s.crashNode(n, s.step+1)
 		s.replaceDisk(n)
+		if candidate := s.grantedVotes[n.id].vote; s.changesMembers && s.isDrawn(50) {
+			s.blockedUntil[[2]uint64{n.id, candidate}] = s.step + s.random.IntN(200)
+			s.blockedUntil[[2]uint64{candidate, n.id}] = s.blockedUntil[[2]uint64{n.id, candidate}]
+		}
 	}
 }
 
@@ -442,8 +478,12 @@ func (s *simulation) runDisk(n *simulatedNode) {
 		s.requireNoError(n.disk.removeSegments())
 		r := n.member.recovery
 		n.member.completeWrite()
-		if r != nil && n.member.isServing() && r.required.countMembers() < r.view.CountMembers()-1 {
-			s.partialRecoveryCount++
+		if r != nil && n.member.isServing() {
+			s.checkRecoveredVote(n.member, r)
+			s.checkReporters(n, r)
+			if r.required.countMembers() < r.view.CountMembers()-1 {
+				s.partialRecoveryCount++
+			}
 		}
 	}
 }
@@ -479,6 +519,7 @@ func (s *simulation) checkInvariants() {
 		if n.member == nil {
 			continue
 		}
+		s.observeConfiguration(n.member)
 		if errors.Is(n.member.err, errLogOutdated) {
 			s.crashNode(n, s.step)
 			continue
@@ -515,6 +556,45 @@ func (s *simulation) checkInvariants() {
 		if n.applied.term == term && m.configuration.voters.hasQuorum(confirming) {
 			s.require(m.commitIndex == s.maxCommitIndex, "confirmed leader %d is at %d, behind commit %d", n.id, m.commitIndex, s.maxCommitIndex)
 		}
+	}
+}
+
+// getTrueElectorate returns the voters of the newest settled configuration, and of a later committed one.
+func (s *simulation) getTrueElectorate() memberSet {
+	if s.committedConfiguration.isChange {
+		return s.committedConfiguration.voters | s.committedConfiguration.previousVoters
+	}
+	return s.committedConfiguration.voters
+}
+
+func (s *simulation) observeConfiguration(m *member) {
+	if applied := m.configuration.applied; applied.id.index > s.committedConfiguration.id.index {
+		s.committedConfiguration = applied
+		for _, n := range s.nodes {
+			n.constantVoters &= s.getTrueElectorate()
+		}
+	}
+}
+
+// checkReporters fails if a voter has recovered without another, by what all logs together show.
+func (s *simulation) checkReporters(n *simulatedNode, r *recovery) {
+	omitted := n.constantVoters.removeMember(n.id) &^ r.required &^ r.skipped
+	isExempt := s.hasSeveralHistories || !n.constantVoters.contains(n.id)
+	s.require(isExempt || omitted == 0, "member %d has recovered without the voters %v", n.id, omitted.listIDs())
+}
+
+// checkRecoveredVote fails if m would take part in a term below that of a campaign which still counts its vote. It could
+// then commit an entry that the winner lacks.
+func (s *simulation) checkRecoveredVote(m *member, r *recovery) {
+	granted := s.grantedVotes[m.id]
+	voters := r.electorate.getVoters()
+	if granted.term <= m.log.hardState.term || !voters.contains(m.id) || !voters.contains(granted.vote) || s.hasSeveralHistories {
+		return
+	}
+	if candidate := s.nodes[granted.vote-1].member; candidate != nil && candidate.isServing() && r.skipped == 0 {
+		state := candidate.node.BasicStatus()
+		isCampaigning := state.RaftState == raft.StateCandidate && state.GetTerm() == granted.term
+		s.require(!isCampaigning, "member %d has forgotten its vote for member %d in term %d", m.id, granted.vote, granted.term)
 	}
 }
 
