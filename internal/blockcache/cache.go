@@ -57,6 +57,9 @@ func (c *Cache) AppendBlock(buffer []byte, key uint64) (extended []byte, isCache
 	return buffer, isCached
 }
 
+// PrefetchSlot starts loading into the processor's cache what any call with key needs first.
+func (c *Cache) PrefetchSlot(key uint64) { c.table.Prefetch(key) }
+
 // Prefetch returns the priority of the block of key, if that is cached, and starts loading it into the processor's cache.
 func (c *Cache) Prefetch(key uint64) (priority int, isCached bool) {
 	c.table.Visit(key, func(stored *atomic.Uint64) {

@@ -7,6 +7,7 @@ package hashtable
 import (
 	"fmt"
 	"math/bits"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -102,7 +103,7 @@ func (t *Table) Prefetch(key uint64) {
 }
 
 // VisitAll calls visit for each entry. It visits an entry once if that exists throughout the call, and else at most once.
-// visit must not call the table.
+// The order is random: deleting in the table's own would crowd the remaining entries into one end of a shrinking stripe.
 func (t *Table) VisitAll(visit func(key, value uint64)) {
 	var entries [][2]uint64
 	for index := range t.stripes {
@@ -114,6 +115,7 @@ func (t *Table) VisitAll(visit func(key, value uint64)) {
 			}
 		}
 		s.mutex.RUnlock()
+		rand.Shuffle(len(entries), func(a, b int) { entries[a], entries[b] = entries[b], entries[a] })
 		for _, entry := range entries {
 			visit(entry[0], entry[1])
 		}
@@ -176,8 +178,15 @@ func (t *Table) Delete(key uint64) (value uint64) {
 
 // removeSlot moves the following entries back, so that none is separated from its home by an unused slot.
 func removeSlot(slots []slot, gap int) {
-	getDistance := func(from, to int) int { return (to - from + len(slots)) % len(slots) }
-	for next := (gap + 1) % len(slots); slots[next].key != 0; next = (next + 1) % len(slots) {
+	// These avoid a division, which would take most of the time.
+	getDistance := func(from, to int) int {
+		if to < from {
+			return to - from + len(slots)
+		}
+		return to - from
+	}
+	getNext := func(index int) int { return getDistance(len(slots)-1, index) }
+	for next := getNext(gap); slots[next].key != 0; next = getNext(next) {
 		if getDistance(getHome(slots[next].key, len(slots)), next) >= getDistance(gap, next) {
 			slots[gap].key = slots[next].key
 			slots[gap].value.Store(slots[next].value.Load())

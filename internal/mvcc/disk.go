@@ -187,10 +187,16 @@ func (e *DiskEngine) GetDamage() error {
 func (e *DiskEngine) Preload(keys [][]byte) {
 	e.writerSession.Reset()
 	for window := range slices.Chunk(keys, prefetchCount) {
-		for stage := range PrefetchStageCount {
-			for _, key := range window {
-				e.writerSession.prefetchKey(e, key, stage)
-			}
+		var roots [prefetchCount]location
+		for _, key := range window {
+			e.index.Prefetch(e.hashKey(key))
+		}
+		for index, key := range window {
+			roots[index] = location(e.index.Get(e.hashKey(key)))
+			e.prefetchSlot(roots[index])
+		}
+		for _, root := range roots[:len(window)] {
+			e.writerSession.prefetchBlock(e.describeBlock(root))
 		}
 	}
 	_ = e.writerSession.loadPending() // Apply reads a missing block again, and returns the error.

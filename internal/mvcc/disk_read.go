@@ -111,6 +111,7 @@ func (e *DiskEngine) Prefetch(key []byte, stage PrefetchStage) {
 }
 
 func (s *DiskSession) prefetchKey(e *DiskEngine, key []byte, stage PrefetchStage) {
+	e.Prefetch(key, stage)
 	if stage == prefetchBucket {
 		e.index.Prefetch(e.hashKey(key))
 	} else if root := location(e.index.Get(e.hashKey(key))); root != 0 {

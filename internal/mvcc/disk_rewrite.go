@@ -14,6 +14,8 @@ const (
 	historyBlockDivisor = 8
 	// Only reads with a lease need history, and only for a while, so it has a lower priority in the cache than its bucket.
 	historyPriorityDivisor = 4
+	// prefetchDistance is the number of elements by which the loads into the processor's cache precede a loop.
+	prefetchDistance = 16
 	// pauseInterval is the number of buckets between two calls of rewriter.pause.
 	pauseInterval = 64
 	// maxWindowCount bounds the buckets whose roots are read at once.
@@ -62,16 +64,9 @@ func newRewriter(e *DiskEngine, retry func(write func() error) error, pause func
 
 // rewriteAll rewrites the buckets of changes, which must differ, and publishes them.
 func (r *rewriter) rewriteAll(changes []bucketChanges) error {
-	e := r.engine
 	roots := make([]location, 0, min(len(changes), maxWindowCount))
 	for len(changes) > 0 {
-		r.session.Reset()
-		for roots = roots[:0]; len(roots) < min(len(changes), maxWindowCount) && r.session.hasRoom(); {
-			e.index.Prefetch(changes[min(len(roots)+prefetchCount, len(changes)-1)].bucket)
-			root := location(e.index.Get(changes[len(roots)].bucket))
-			roots = append(roots, root)
-			r.session.prefetchBlock(e.describeBlock(root))
-		}
+		roots = r.prefetchRoots(roots[:0], changes[:min(len(changes), maxWindowCount)])
 		for index, root := range roots {
 			if index%pauseInterval == 0 {
 				if err := r.pause(); err != nil {
@@ -85,6 +80,28 @@ func (r *rewriter) rewriteAll(changes []bucketChanges) error {
 		changes = changes[len(roots):]
 	}
 	return r.publishAll()
+}
+
+// prefetchRoots appends the roots of as many of changes as the session can read at once.
+func (r *rewriter) prefetchRoots(roots []location, changes []bucketChanges) []location {
+	e := r.engine
+	r.session.Reset()
+	for window := range slices.Chunk(changes, prefetchCount) {
+		for _, change := range window {
+			e.index.Prefetch(change.bucket)
+		}
+		for _, change := range window {
+			roots = append(roots, location(e.index.Get(change.bucket)))
+			e.prefetchSlot(roots[len(roots)-1])
+		}
+		for _, root := range roots[len(roots)-len(window):] {
+			r.session.prefetchBlock(e.describeBlock(root))
+		}
+		if !r.session.hasRoom() {
+			break
+		}
+	}
+	return roots
 }
 
 func (r *rewriter) rewriteBucket(changes bucketChanges, root location) (err error) {
@@ -420,6 +437,7 @@ func (r *rewriter) addBlock(w *segmentWriter, kind itemKind, generation uint64) 
 			priority /= historyPriorityDivisor
 		}
 		r.engine.pool.cache.Add(w.segment.getCacheKey(written.getOffset()), r.payload, priority)
+		r.engine.pool.cache.PrefetchSlot(w.segment.getCacheKey(w.getOffset()))
 	}
 	return written, nil
 }
@@ -452,9 +470,12 @@ func (r *rewriter) publishAll() error {
 }
 
 func (r *rewriter) evictBlocks(cacheKeys []uint64) error {
+	cache := r.engine.pool.cache
 	for window := range slices.Chunk(cacheKeys, maxWindowCount) {
-		for _, key := range window {
-			r.engine.pool.cache.Remove(key)
+		for index, key := range window {
+			cache.PrefetchSlot(window[min(index+prefetchDistance, len(window)-1)])
+			cache.Prefetch(window[min(index+prefetchDistance/2, len(window)-1)])
+			cache.Remove(key)
 		}
 		if err := r.pause(); err != nil {
 			return err
@@ -465,7 +486,6 @@ func (r *rewriter) evictBlocks(cacheKeys []uint64) error {
 
 // updateIndex sets the root of each item's bucket to its location, and removes a bucket whose item has none.
 func (e *DiskEngine) updateIndex(items []footerItem) {
-	const prefetchDistance = 16
 	for index, item := range items {
 		e.index.Prefetch(items[min(index+prefetchDistance, len(items)-1)].bucket)
 		if item.location == 0 {

@@ -121,6 +121,13 @@ func (e *DiskEngine) describeFooter(s *segment) blockRead {
 	return blockRead{engine: e, segment: s, offset: int(s.footerOffset), maxSize: int(s.byteCount - s.footerOffset)}
 }
 
+// prefetchSlot overlaps the first cache miss of a prefetchBlock of target with other work.
+func (e *DiskEngine) prefetchSlot(target location) {
+	if read := e.describeBlock(target); read.segment != nil {
+		e.pool.cache.PrefetchSlot(read.getCacheKey())
+	}
+}
+
 // prefetchBlock queues read unless its block is at hand, and reports whether it is.
 func (s *DiskSession) prefetchBlock(read blockRead) (isAtHand bool) {
 	if read.segment == nil {
