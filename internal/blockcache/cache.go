@@ -120,15 +120,6 @@ func (c *Cache) removeLocked(key uint64) (wasCached bool) {
 	return true
 }
 
-// RemoveFunc evicts the blocks whose keys isRemoved accepts. It takes time in proportion to the whole cache.
-func (c *Cache) RemoveFunc(isRemoved func(key uint64) bool) {
-	c.table.VisitAll(func(key, _ uint64) {
-		if isRemoved(key) {
-			c.Remove(key)
-		}
-	})
-}
-
 // GetUsedBytes returns the size of the cached blocks and of their bookkeeping. It never exceeds the capacity.
 func (c *Cache) GetUsedBytes() int64 { return c.usedBytes.Load() }
 

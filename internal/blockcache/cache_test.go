@@ -29,7 +29,9 @@ func TestFrequentBlocksOutlastAScan(t *testing.T) {
 	}
 	require.Less(t, missCount, 2*frequentCount)
 	require.Greater(t, cache.GetUsedBytes(), int64(capacityBytes*9/10))
-	cache.RemoveFunc(func(uint64) bool { return true })
+	for key := range uint64(frequentCount + 50_000) {
+		cache.Remove(key + 1)
+	}
 	require.Zero(t, cache.GetUsedBytes())
 }
 

@@ -16,12 +16,12 @@ const (
 func (s *Store) GetCacheSize() ByteSize { return cmp.Or(s.CacheSize, defaultCacheSize) }
 
 // GetHistoryBudget returns the size of the superseded versions at which a replica pauses. The history of the disk engine
-// takes no memory, so by default only the free space of its disk bounds it.
-func (s *Store) GetHistoryBudget() ByteSize {
-	switch {
+// takes no memory, so by default only the free space of its disk bounds it. That of shared documents is in the vector index too.
+func (c *Config) GetHistoryBudget(kind StoreKind) ByteSize {
+	switch s := c.GetStore(kind); {
 	case s.HistoryBudget != 0:
 		return s.HistoryBudget
-	case s.Engine == EngineDisk:
+	case s.Engine == EngineDisk && kind != StoreDocument:
 		return unlimitedHistoryBudget
 	}
 	return defaultHistoryBudget

@@ -205,7 +205,7 @@ func (c *Config) validateStore(kind StoreKind) error {
 	if err := checkPositive(fmt.Sprintf("stores.%s.cache_size", kind), store.GetCacheSize()); err != nil {
 		return err
 	}
-	return checkPositive(fmt.Sprintf("stores.%s.history_budget", kind), store.GetHistoryBudget())
+	return checkPositive(fmt.Sprintf("stores.%s.history_budget", kind), c.GetHistoryBudget(kind))
 }
 
 func (c *Config) validateNodes() error {

@@ -7,7 +7,6 @@ package hashtable
 import (
 	"fmt"
 	"math/bits"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -103,7 +102,7 @@ func (t *Table) Prefetch(key uint64) {
 }
 
 // VisitAll calls visit for each entry. It visits an entry once if that exists throughout the call, and else at most once.
-// The order is random: deleting in the table's own would crowd the remaining entries into one end of a shrinking stripe.
+// It holds no lock during visit.
 func (t *Table) VisitAll(visit func(key, value uint64)) {
 	var entries [][2]uint64
 	for index := range t.stripes {
@@ -115,7 +114,6 @@ func (t *Table) VisitAll(visit func(key, value uint64)) {
 			}
 		}
 		s.mutex.RUnlock()
-		rand.Shuffle(len(entries), func(a, b int) { entries[a], entries[b] = entries[b], entries[a] })
 		for _, entry := range entries {
 			visit(entry[0], entry[1])
 		}

@@ -286,7 +286,8 @@ func (e *DiskEngine) GetStatistics() Statistics {
 // GetDirtyBytes estimates what a Flush that begins now writes, without compaction.
 func (e *DiskEngine) GetDirtyBytes() int64 { return e.dirtyBytes.Load() }
 
-// Close implements Engine. It keeps the files, and must not be called during a method of a Flush.
+// Close implements Engine. It keeps the files, and leaves the cache to evict its blocks. It must not be called during a
+// method of a Flush.
 func (e *DiskEngine) Close() error {
 	view := e.view.Swap(nil)
 	if view == nil {
@@ -298,13 +299,8 @@ func (e *DiskEngine) Close() error {
 	for _, table := range view.memtables {
 		errs = append(errs, table.engine.Close())
 	}
-	cacheIDs := map[uint64]bool{}
 	for _, listed := range view.segments {
-		cacheIDs[listed.cacheID] = true
 		listed.release()
-	}
-	if len(cacheIDs) > 0 {
-		e.pool.cache.RemoveFunc(func(key uint64) bool { return cacheIDs[key>>cacheOffsetBits] })
 	}
 	return errors.Join(errs...)
 }

@@ -13,6 +13,9 @@ import (
 // ErrChangesForgotten reports that an engine cannot tell which keys have changed since a generation.
 var ErrChangesForgotten = errors.New("mvcc: the engine no longer knows the deleted keys")
 
+// listingStep is about half a millisecond of listBuckets.
+const listingStep = 4096
+
 // diskExporter visits the buckets in the order in which their roots were on the disk when it began. It holds no
 // segment, so it delays no compaction. It needs 8 bytes of memory for each bucket.
 type diskExporter struct {
@@ -132,7 +135,10 @@ func (x *diskExporter) visitBuckets() error {
 	if err != nil {
 		return err
 	}
-	bucketsBySegment := x.listBuckets(changes)
+	bucketsBySegment, err := x.listBuckets(changes)
+	if err != nil {
+		return err
+	}
 	for _, number := range slices.Sorted(maps.Keys(bucketsBySegment)) {
 		if err := x.visitGroup(bucketsBySegment[number], changes); err != nil {
 			return err
@@ -164,17 +170,31 @@ func (x *diskExporter) readMemtables() (map[uint64][]nodeEntry, error) {
 }
 
 // listBuckets returns the buckets to visit, by the segment of their root. Those of changes count as segment 0.
-func (x *diskExporter) listBuckets(changes map[uint64][]nodeEntry) map[uint32][]uint64 {
-	bucketsBySegment := map[uint32][]uint64{0: slices.Sorted(maps.Keys(changes))}
+//
+// That takes seconds for a large shard, and a peer abandons a transfer that delivers nothing. So one bucket of every
+// listingStep is exported at once instead, as a chunk of its own.
+func (x *diskExporter) listBuckets(changes map[uint64][]nodeEntry) (bucketsBySegment map[uint32][]uint64, err error) {
+	stepCount := 0
+	bucketsBySegment = map[uint32][]uint64{0: slices.Sorted(maps.Keys(changes))}
 	x.engine.index.VisitAll(func(bucket, root uint64) {
 		source := x.engine.describeBlock(location(root)).segment
 		isUnchanged := source != nil && source.generation <= x.afterGeneration
-		if !isUnchanged && bucket&x.excludedFlags == 0 && changes[bucket] == nil {
-			number := location(root).getSegmentNumber()
+		isNeeded := !isUnchanged && bucket&x.excludedFlags == 0 && changes[bucket] == nil
+		stepCount++
+		switch number := location(root).getSegmentNumber(); {
+		case err != nil:
+		case stepCount%listingStep == 0:
+			if isNeeded {
+				err = x.visitBucket(bucket, nil)
+			}
+			if err == nil {
+				err = x.endChunk()
+			}
+		case isNeeded:
 			bucketsBySegment[number] = append(bucketsBySegment[number], bucket)
 		}
 	})
-	return bucketsBySegment
+	return bucketsBySegment, err
 }
 
 // visitGroup visits buckets in the order of their present roots, which it reads in windows.

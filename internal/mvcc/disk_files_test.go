@@ -186,6 +186,20 @@ func TestRestartReadsOnlyFooters(t *testing.T) {
 	require.EqualValues(t, len(f.listFiles()), f.pool.GetReadCount())
 }
 
+func TestExportDeliversWhileItListsTheKeys(t *testing.T) {
+	f := newDiskFixture(t, vfs.NewMem())
+	f.applyRandom(20_000, 1<<30, 0)
+	f.flush()
+	exporter, err := f.disk.Export(f.generation, f.generation)
+	require.NoError(t, err)
+	defer exporter.Close()
+	chunk, isDone, err := exporter.Next(nil, 1<<30)
+	require.NoError(t, err)
+	require.False(t, isDone)
+	require.NotEmpty(t, chunk)
+	f.requireSameContents()
+}
+
 func TestOldVersionNeedsFewReads(t *testing.T) {
 	f := newDiskFixture(t, vfs.NewMem())
 	const versionCount = 500

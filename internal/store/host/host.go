@@ -130,7 +130,7 @@ func newHost(n *node.Node, storage Storage) *Host {
 		node:             n,
 		store:            storeByKind[n.Spec.Store],
 		storage:          storage,
-		supersededBudget: uint64(settings.GetHistoryBudget()),
+		supersededBudget: uint64(n.Config.GetHistoryBudget(n.Spec.Store)),
 		directiveArrived: make(chan struct{}, 1),
 	}
 	for _, index := range n.Spec.Shards {

@@ -90,7 +90,7 @@ func (s *Shard) openSpoolingSnapshot(current *View, policy spoolFailurePolicy) (
 
 func (s *Shard) startSpooling(inner *expiringSnapshot, policy spoolFailurePolicy) *spoolingSnapshot {
 	statistics := s.Backend.GetStatistics()
-	thresholdBytes := (statistics.HistoryBytes + uint64(s.node.Config.GetStore(s.node.Spec.Store).GetHistoryBudget())) / 2
+	thresholdBytes := (statistics.HistoryBytes + uint64(s.node.Config.GetHistoryBudget(s.node.Spec.Store))) / 2
 	snapshot := &spoolingSnapshot{expiringSnapshot: inner, unreadBytes: statistics.LiveBytes + statistics.HistoryBytes}
 	if !s.snapshotsDelayCollection() {
 		return snapshot
