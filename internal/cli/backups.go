@@ -32,6 +32,7 @@ type markerState struct {
 
 func newBackupsCommand() *cobra.Command {
 	var configPath string
+	var contacts []string
 	mark := &cobra.Command{
 		Use:   "mark --config FILE",
 		Short: "Make a new or emptied backup_url the cluster's backup location",
@@ -45,7 +46,7 @@ read its location.`,
 			if err != nil {
 				return err
 			}
-			state, err := markBackupLocation(command.Context(), config)
+			state, err := markBackupLocation(command.Context(), config, trimElements(contacts)...)
 			if err != nil {
 				return err
 			}
@@ -54,6 +55,7 @@ read its location.`,
 	}
 	mark.Flags().StringVar(&configPath, "config", "",
 		"cluster file; with TLS, its tls_directory must have the operator certificate")
+	mark.Flags().StringSliceVar(&contacts, "contact", nil, contactUsage)
 	requireFlags(mark, "config")
 	command := newParentCommand("backups", "Manage the backup location")
 	command.AddCommand(mark)
@@ -62,13 +64,14 @@ read its location.`,
 
 // markBackupLocation has one outbox node write the marker, if none finds it. A node that lacks its mount would
 // otherwise mark the bare mount point. It returns an error unless all nodes that answer find the marker in the end.
-func markBackupLocation(ctx context.Context, config *cluster.Config) (*markerState, error) {
+func markBackupLocation(ctx context.Context, config *cluster.Config, contacts ...string) (*markerState, error) {
 	dialer, err := newNodeDialer(ctx, config)
 	if err != nil {
 		return nil, err
 	}
 	defer dialer.Close()
-	state, err := checkMarkers(ctx, dialer, config)
+	_ = dialer.RefreshMembers(ctx, contacts...) // checkMarkers reports the nodes that do not answer.
+	state, err := checkMarkers(ctx, dialer)
 	if err != nil {
 		return nil, fmt.Errorf("nothing was changed: %w", err)
 	}
@@ -81,7 +84,7 @@ func markBackupLocation(ctx context.Context, config *cluster.Config) (*markerSta
 		if err != nil {
 			return nil, err
 		}
-		if state, err = checkMarkers(ctx, dialer, config); err != nil {
+		if state, err = checkMarkers(ctx, dialer); err != nil {
 			return nil, fmt.Errorf("the marker was written, but: %w", err)
 		}
 		state.IsNew = true
@@ -96,10 +99,11 @@ func markBackupLocation(ctx context.Context, config *cluster.Config) (*markerSta
 
 // checkMarkers returns an error if a node cannot read its location, which may be the marked one, or if no majority
 // answers.
-func checkMarkers(ctx context.Context, dialer *node.Dialer, config *cluster.Config) (*markerState, error) {
+func checkMarkers(ctx context.Context, dialer *node.Dialer) (*markerState, error) {
 	state := &markerState{UnreachableNodes: map[string]string{}}
 	var lastErr error
-	for _, spec := range config.ListOutboxNodes() {
+	members := dialer.GetMembers().ListOutboxMembers()
+	for _, spec := range members {
 		var response *outboxpb.CheckMarkerResponse
 		checkMarker := func(ctx context.Context, client locationClient) (err error) {
 			response, err = client.CheckMarker(ctx, &outboxpb.CheckMarkerRequest{})
@@ -120,7 +124,7 @@ func checkMarkers(ctx context.Context, dialer *node.Dialer, config *cluster.Conf
 	}
 	if answerCount := len(state.MarkedNodes) + len(state.unmarkedNodes); answerCount <= len(state.UnreachableNodes) {
 		return nil, fmt.Errorf("only %d of %d outbox nodes answer, and a majority must: %w", answerCount,
-			len(config.ListOutboxNodes()), lastErr)
+			len(members), lastErr)
 	}
 	return state, nil
 }

@@ -100,7 +100,7 @@ func runUp(command *cobra.Command, options upFlags) (err error) {
 	if err := local.processes.StartAll(); err != nil {
 		return err
 	}
-	if err := local.processes.WaitUntilServing(command.Context()); err != nil {
+	if err := local.waitUntilServing(command.Context()); err != nil {
 		return err
 	}
 	close(local.started)
@@ -114,12 +114,36 @@ func runUp(command *cobra.Command, options upFlags) (err error) {
 	return nil
 }
 
+// memberRefreshInterval separates the checks for removed members while `genpin up` waits for its nodes.
+const memberRefreshInterval = 2 * time.Second
+
 type localCluster struct {
 	command   *cobra.Command
 	logger    *slog.Logger
 	processes *supervisor.Supervisor
 	// started is closed once every node has served. A node that ends before it has served fails the command.
 	started chan struct{}
+}
+
+// waitUntilServing does not wait for a node that `genpin member` has removed, because that never serves.
+func (l *localCluster) waitUntilServing(ctx context.Context) error {
+	for {
+		var names []string
+		members := l.processes.Dialer.GetMembers()
+		for _, spec := range l.processes.Config.ListNodes() {
+			if !spec.Role.HasRaftGroups() || members.FindNode(spec.Name).Name != "" {
+				names = append(names, spec.Name)
+			}
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, memberRefreshInterval)
+		err := l.processes.WaitUntilServing(attemptContext, names...)
+		isLate := attemptContext.Err() != nil
+		cancel()
+		if err == nil || !isLate || ctx.Err() != nil {
+			return err
+		}
+		_ = l.processes.Dialer.RefreshMembers(ctx) // The next attempt names a node that does not run.
+	}
 }
 
 func (l *localCluster) restartNode(exit supervisor.Exit) {

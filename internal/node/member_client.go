@@ -102,7 +102,7 @@ func (d *Dialer) RefreshMembers(ctx context.Context, addresses ...string) error 
 		cancel()
 		errs = append(errs, results...)
 	}
-	if slices.Contains(errs, nil) {
+	if len(errs) == 0 || slices.Contains(errs, nil) {
 		return nil
 	}
 	return fmt.Errorf("none of the nodes %q answers; %s: %w", asked, asked[0], errs[0])

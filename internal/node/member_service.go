@@ -137,7 +137,8 @@ func (n *Node) checkChange(members membership.Cluster, change membership.Change)
 	return nil
 }
 
-// checkCallerIsMember refuses a removed outbox node or coordinator, which may not know of its removal.
+// checkCallerIsMember refuses a removed outbox node or coordinator, which may not know of its removal. It passes
+// the error of a forwarded request on to its client, which then tries another node.
 func (n *Node) checkCallerIsMember(callerName string) error {
 	members := n.GetMembers()
 	if callerName == "" || members.GetHistoryID() == 0 || members.FindNode(callerName).Name != "" {
@@ -145,7 +146,7 @@ func (n *Node) checkCallerIsMember(callerName string) error {
 	}
 	for _, view := range members.ListViews() {
 		if view.FindRemoved(callerName).ID != 0 {
-			return apierror.New(apierror.IdentityMismatch, "node %q was removed from the cluster", callerName)
+			return apierror.New(apierror.NotLeader, "node %q was removed from the cluster", callerName)
 		}
 	}
 	return nil

@@ -240,7 +240,8 @@ func TestRandomMembershipChanges(t *testing.T) {
 				copied := names[random.IntN(len(names))]
 				oldDisks[copied] = c.CopyDisk(copied)
 				added := fmt.Sprint("added-", step)
-				removed := names[random.IntN(len(names))]
+				// The first one stays, because the audit's clients have fixed addresses.
+				removed := names[1+random.IntN(len(names)-1)]
 				switch kind := random.IntN(3); {
 				case kind == 0 && len(names) < 5:
 					removed = ""
