@@ -60,6 +60,10 @@
 // take turns, and those above an equal share are refused first. A read that outgrows its memory starts again in a second
 // loop, which has its own connections and runs few reads at a time, so that it delays no ordinary read.
 //
+// A refusal costs a saturated gateway two messages, so long before it refuses, it marks the results of such connections,
+// and the clients then withhold reads. A read's timeout counts from when its client sent it (admission.SendClock), and
+// an expired one is not decoded. The receiveGate keeps thousands of clients from delaying the stores' responses.
+//
 // A gateway that has lost the coordinators, or a shard that they hear, fails its health check so that clients move
 // away. It still serves what it can.
 //
@@ -68,5 +72,8 @@
 // Package loop, and the packages that it uses, are state machines without I/O or a clock, which tests drive with a
 // simulated cluster. A loop has no goroutine. The goroutine that has an input runs a step and writes the output, or
 // leaves the input to the one that is running a step. So a read changes threads only where it waits for the network.
+// The loopPool runs as many loops as the load needs (package scaling), and spreads each stream's reads over them. They
+// share only the caches.
+//
 // This package has the I/O: the public services, the connections to other nodes, and the discovery of routes.
 package gateway

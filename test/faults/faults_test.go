@@ -43,7 +43,6 @@ func TestSchedules(t *testing.T) {
 	overload := scheduletest.CasesBySchedule["overload"]
 	t.Run("overload", func(t *testing.T) { runScheduleUnder(t, &machineMutex, "overload", overload) })
 	if !offheap.IsRaceEnabled {
-		// K203 does not outlast this timeout, so OVERLOADED is the only acceptable error.
 		t.Run("overload-long-timeout", func(t *testing.T) {
 			runScheduleUnder(t, &machineMutex, "overload", overload.AddOverrides(scheduletest.LongReadTimeout))
 		})

@@ -18,7 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/testlog"
 )
 
-// LongReadTimeout is an override with which OVERLOADED is the only acceptable error of the overload schedule.
+// LongReadTimeout is an override with which reads wait in an overloaded cluster instead of expiring.
 const LongReadTimeout = "read_mix.timeout=1m"
 
 var (
@@ -114,10 +114,6 @@ func checkResult(t *testing.T, result *bench.Result, selected Case) {
 	}
 	for name, value := range result.Figures {
 		if reason, isError := strings.CutPrefix(name, faults.UnexpectedErrorPrefix); isError {
-			if !slices.Contains(selected.Overrides, LongReadTimeout) && isReconnectStorm(result, reason) {
-				t.Logf("expected failure (K203): %v reads failed with %s", value, reason)
-				continue
-			}
 			t.Errorf("%v reads failed with %s, which the schedule does not tolerate; see \"a read failed unexpectedly\" in the log", value, reason)
 		}
 	}
@@ -126,14 +122,6 @@ func checkResult(t *testing.T, result *bench.Result, selected Case) {
 			t.Errorf("figure %s is missing from %v", name, result.Figures)
 		}
 	}
-}
-
-// isReconnectStorm reports whether the errors with reason are timeouts that began in the overload schedule's last
-// scenario.
-func isReconnectStorm(result *bench.Result, reason string) bool {
-	name := faults.UnexpectedErrorPrefix + reason
-	timeoutReasons := []string{"Unavailable", "DeadlineExceeded", "COORDINATOR_UNAVAILABLE", "STORE_UNAVAILABLE", "GENERATION_NOT_PUBLISHED"}
-	return slices.Contains(timeoutReasons, reason) && result.Figures["clients-64."+name] == 0 && result.Figures["clients-2000."+name] > 0
 }
 
 func collectNodeWarnings(directory string) string {
