@@ -18,11 +18,9 @@ import (
 
 const (
 	// A step ends at maxStepBytes, or once filling it has taken maxStepDelay because applying is throttled.
-	maxStepBytes = 4 << 20
-	maxStepDelay = 2 * time.Millisecond
-	// collectStepVersions is the work of one collection step, beyond what keeps pace with the last commit.
-	collectStepVersions = 1024
-	diskFullRetryDelay  = 250 * time.Millisecond
+	maxStepBytes       = 4 << 20
+	maxStepDelay       = 2 * time.Millisecond
+	diskFullRetryDelay = 250 * time.Millisecond
 	// idleStepTicks separates the steps of a follower that has nothing to commit.
 	idleStepTicks = 5
 )
@@ -249,13 +247,14 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 	if f.delayed == nil {
 		awaitedSet = f.inbox.findAwaitedSet()
 	}
-	for index, m := range f.members {
+	for index, collected := range collectVersions(ctx, f.members, batches) {
+		m := f.members[index]
 		m.SetAwaitedOutboxSet(awaitedSet)
-		hasGarbage, err := m.Backend.Collect(ctx, collectStepVersions+2*batches[index].mutationCount)
-		if err != nil {
-			m.err = err
+		if collected.err != nil {
+			m.err = collected.err
 			return false, errRegroup
 		}
+		hasGarbage := collected.hasGarbage
 		hasMoreWork = hasMoreWork || hasGarbage
 		switch {
 		case !isPaused && f.delayed != nil:
