@@ -1,10 +1,6 @@
 package wait
 
-import (
-	"time"
-
-	"golang.org/x/sys/unix"
-)
+import "time"
 
 // StartClock returns a function that returns the time since this call. Unlike time.Since, it counts the time for which
 // the machine was suspended, so it can bound how old something is.
@@ -17,9 +13,5 @@ func readUptime() time.Duration {
 	if isSimulated {
 		return time.Since(time.Unix(0, 0))
 	}
-	var now unix.Timespec
-	if err := unix.ClockGettime(uptimeClockID, &now); err != nil {
-		panic(err) // every supported kernel has the clock
-	}
-	return time.Duration(now.Nano())
+	return readSystemUptime()
 }

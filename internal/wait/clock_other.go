@@ -2,7 +2,17 @@
 
 package wait
 
-import "golang.org/x/sys/unix"
+import (
+	"time"
 
-// On macOS this clock goes on while the machine sleeps.
-const uptimeClockID = unix.CLOCK_MONOTONIC
+	"golang.org/x/sys/unix"
+)
+
+// readSystemUptime reads a clock that on macOS goes on while the machine sleeps.
+func readSystemUptime() time.Duration {
+	var now unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
+		panic(err) // every supported kernel has the clock
+	}
+	return time.Duration(now.Nano())
+}
