@@ -30,6 +30,8 @@ const (
 	reconnectDelay   = 20 * time.Millisecond
 	// methodKey holds the method in the header frame, which is a URL query string.
 	methodKey = ":path"
+	// sharingKey holds an offer of shared memory.
+	sharingKey = ":shared-memory"
 )
 
 var errUnsupported = errors.New("the server speaks only gRPC")
@@ -70,7 +72,9 @@ func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDe
 ) (grpc.ClientStream, error) {
 	isBulk := slices.Contains(options, grpc.CallOption(Bulk{}))
 	for isBulk || c.IsDirect(method) {
-		opened, err := c.openStream(ctx, method, isBulk, slices.Contains(options, grpc.CallOption(Keepalive{})))
+		opened, err := c.openStream(ctx, method, streamOptions{
+			isBulk: isBulk, needsKeepalive: slices.Contains(options, grpc.CallOption(Keepalive{})), isLongLived: true,
+		})
 		if err == nil {
 			for _, option := range options {
 				if onRead, isOnRead := option.(OnRead); isOnRead {
@@ -90,7 +94,13 @@ func (c *Client) InterceptStream(ctx context.Context, description *grpc.StreamDe
 	return streamer(ctx, description, connection, method, options...)
 }
 
-func (c *Client) openStream(ctx context.Context, method string, isBulk, needsKeepalive bool) (*ClientStream, error) {
+type streamOptions struct {
+	isBulk, needsKeepalive bool
+	// isLongLived makes shared memory worth its setup.
+	isLongLived bool
+}
+
+func (c *Client) openStream(ctx context.Context, method string, options streamOptions) (*ClientStream, error) {
 	deadline := time.Now().Add(handshakeTimeout)
 	dialContext, cancelDial := context.WithDeadline(ctx, deadline)
 	defer cancelDial()
@@ -102,10 +112,10 @@ func (c *Client) openStream(ctx context.Context, method string, isBulk, needsKee
 	}
 	s := &ClientStream{stream{Encoding: c.Encoding, socket: newSocket(conn)}}
 	s.ctx, s.cancel = context.WithCancelCause(ctx)
-	c.connections.Store(conn, nil)
+	c.connections.Store(s.socket, nil)
 	context.AfterFunc(s.ctx, func() {
-		conn.Close()
-		c.connections.Delete(conn)
+		s.socket.Close()
+		c.connections.Delete(s.socket)
 	})
 	if c.isClosed.Load() {
 		return nil, s.fail(net.ErrClosed)
@@ -126,11 +136,19 @@ func (c *Client) openStream(ctx context.Context, method string, isBulk, needsKee
 	for key, value := range c.Headers {
 		header.Set(key, value)
 	}
-	if isBulk {
+	if options.isBulk {
 		header.Set(compressionKey, compressionName)
 	}
-	if needsKeepalive {
+	if options.needsKeepalive {
 		header.Set(keepaliveKey, "")
+	}
+	var offer *sharingOffer
+	if options.isLongLived && s.socket.raw != nil {
+		offer = newSharingOffer(conn)
+	}
+	if offer != nil {
+		defer offer.close()
+		header.Set(sharingKey, offer.header)
 	}
 	if _, err = io.WriteString(s.conn, preface); err == nil {
 		err = s.writeFrame(kindHeader, mem.BufferSlice{mem.SliceBuffer(header.Encode())})
@@ -142,14 +160,17 @@ func (c *Client) openStream(ctx context.Context, method string, isBulk, needsKee
 	s.isCompressed = string(answer) == compressionPreface
 	if string(answer) != preface && !s.isCompressed {
 		// A proxy whose target is down closes without an answer, and HTTP/2 would notice silence much later.
-		if s.ctx.Err() != nil || needsKeepalive && len(answer) == 0 {
+		if s.ctx.Err() != nil || options.needsKeepalive && len(answer) == 0 {
 			return nil, s.fail(err)
 		}
 		s.cancel(nil)
 		return nil, errUnsupported
 	}
 	_, _ = s.reader.Discard(len(preface)) // Peek has buffered them
-	if s.hasKeepalive = needsKeepalive && s.isCompressed; s.hasKeepalive {
+	if offer != nil {
+		s.socket.shareMemory(offer.receiveChannel())
+	}
+	if s.hasKeepalive = options.needsKeepalive && s.isCompressed; s.hasKeepalive {
 		go s.runKeepalive(true)
 	}
 	return s, nil

@@ -34,7 +34,7 @@ func (c *Client) invokeDirectly(ctx context.Context, method string, request, res
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	call, err := c.openStream(ctx, method, false, false)
+	call, err := c.openStream(ctx, method, streamOptions{})
 	if err != nil {
 		return err
 	}

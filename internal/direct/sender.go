@@ -42,6 +42,6 @@ func (s *stream) writeAndUnlock(frame []byte) {
 	}
 	go func() {
 		defer s.writeMutex.Unlock()
-		_, _ = s.socket.Write(backlog)
+		_, _ = s.socket.writeConnection(backlog)
 	}()
 }

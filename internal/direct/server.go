@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -27,6 +28,8 @@ const (
 	maxHeaderBytes = 64 << 10
 	// lingerTimeout is how long a finished call waits for the client to take its status and close.
 	lingerTimeout = time.Second
+	// maxSharedStreams bounds the shared memory of a server to 65 MiB. Further streams stay on their sockets.
+	maxSharedStreams = 128
 )
 
 // Server serves direct streams on the port of a grpc.Server, to which it is given as grpc.Creds.
@@ -40,6 +43,8 @@ type Server struct {
 	cancel  context.CancelFunc
 	mutex   sync.Mutex // orders the start of a call against Stop
 	running sync.WaitGroup
+	// sharingPermits has one for each stream that may still share memory.
+	sharingPermits *semaphore.Weighted
 }
 
 type handler struct {
@@ -51,6 +56,7 @@ type handler struct {
 // metadata in ctx, and refuses the call by returning an error.
 func NewServer(inner credentials.TransportCredentials, encoding Encoding, admit func(ctx context.Context, method string) error) *Server {
 	s := &Server{TransportCredentials: inner, encoding: encoding, admit: admit, handlers: map[string]handler{}}
+	s.sharingPermits = semaphore.NewWeighted(maxSharedStreams)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -93,13 +99,13 @@ func (s *Server) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, 
 		return nil, nil, err
 	}
 	s.running.Go(func() {
-		defer raw.Close()
+		defer socket.Close()
 		call := &serverStream{stream: stream{Encoding: s.encoding, socket: socket, conn: conn, reader: bufio.NewReaderSize(conn, initialReadBufferBytes)}}
-		client := &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: localAddress{raw.LocalAddr(), raw}, AuthInfo: authInfo}
+		client := &peer.Peer{Addr: raw.RemoteAddr(), LocalAddr: localAddress{raw.LocalAddr(), socket}, AuthInfo: authInfo}
 		call.ctx, call.cancel = context.WithCancelCause(peer.NewContext(context.Background(), client))
 		// The connection closes first, so that the client sees UNAVAILABLE and not the handler's CANCELLED.
 		defer context.AfterFunc(s.ctx, func() {
-			raw.Close()
+			socket.Close()
 			call.cancel(nil)
 		})()
 		call.finish(s.runCall(call))
@@ -120,13 +126,22 @@ func (s *Server) runCall(call *serverStream) error {
 		call.ctx = metadata.NewIncomingContext(call.ctx, metadata.MD(header))
 		err = s.admit(call.ctx, method)
 	}
+	var channel *sharedChannel
+	if err == nil && call.socket.raw != nil {
+		channel = s.acceptOffer(call.socket, header.Get(sharingKey))
+	}
+	if channel != nil {
+		defer s.sharingPermits.Release(1)
+	}
 	answer := preface
 	if header.Get(compressionKey) == compressionName {
 		answer = compressionPreface
 		call.isCompressed = true
 		call.hasKeepalive = header.Has(keepaliveKey)
 	}
-	if _, writeErr := io.WriteString(call.conn, answer); writeErr != nil || err != nil {
+	_, writeErr := io.WriteString(call.conn, answer)
+	call.socket.shareMemory(channel)
+	if writeErr != nil || err != nil {
 		return cmp.Or(err, writeErr)
 	}
 	selected, exists := s.handlers[method]
@@ -143,6 +158,18 @@ func (s *Server) runCall(call *serverStream) error {
 		return apierror.NewLimitExceeded("message", oversized.size, oversized.maxBytes, "bytes")
 	}
 	return err
+}
+
+// acceptOffer returns nil, or a channel that holds one of sharingPermits.
+func (s *Server) acceptOffer(conn net.Conn, offer string) *sharedChannel {
+	if !s.sharingPermits.TryAcquire(1) {
+		return nil
+	}
+	channel := acceptSharingOffer(conn, offer)
+	if channel == nil {
+		s.sharingPermits.Release(1)
+	}
+	return channel
 }
 
 // localAddress carries its connection through gRPC to the handlers.

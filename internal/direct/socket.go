@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -9,7 +10,8 @@ import (
 	"syscall"
 )
 
-// socket is a TCP connection that makes its own system calls, and that can write without blocking.
+// socket is a TCP connection that makes its own system calls, and that can write without blocking. Between
+// processes of one machine, most bytes pass through shared memory instead.
 // One goroutine may read while another writes.
 type socket struct {
 	net.Conn
@@ -25,6 +27,11 @@ type socket struct {
 	hasReceived atomic.Bool
 	// notifyRead, unless it is nil, is called by every Read that returns data.
 	notifyRead func(byteCount int)
+
+	// shared is nil until the handshake sets it. readBytes and writtenBytes count only those of the connection.
+	shared                  atomic.Pointer[sharedChannel]
+	readBytes, writtenBytes uint64
+	isClosed                atomic.Bool
 
 	isCollecting atomic.Bool
 	backlog      []byte
@@ -75,8 +82,31 @@ func newSocket(conn net.Conn) *socket {
 	return s
 }
 
+// shareMemory makes the socket use channel, unless that is nil, and close it. No Read or Write may be running.
+// The socket must have written a byte, so that it writes none to memory until the peer has counted that.
+func (s *socket) shareMemory(channel *sharedChannel) {
+	if channel == nil {
+		return
+	}
+	channel.recordSocketRead(s.readBytes)
+	s.shared.Store(channel)
+	if s.isClosed.Load() {
+		channel.close()
+	}
+}
+
+// Close must replace that of Conn, which does not end a Read that waits for shared memory.
+func (s *socket) Close() error {
+	s.isClosed.Store(true)
+	err := s.Conn.Close()
+	if channel := s.shared.Load(); channel != nil {
+		channel.close()
+	}
+	return err
+}
+
 func (s *socket) Read(buffer []byte) (int, error) {
-	count, err := s.readBytes(buffer)
+	count, err := s.readNext(buffer)
 	if count > 0 && !s.hasReceived.Load() {
 		s.hasReceived.Store(true)
 	}
@@ -86,7 +116,35 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-func (s *socket) readBytes(buffer []byte) (int, error) {
+func (s *socket) readNext(buffer []byte) (int, error) {
+	channel := s.shared.Load()
+	if channel != nil && len(buffer) > 0 {
+		count, socketCount, err := channel.read(buffer, s.readBytes)
+		if socketCount == 0 {
+			if err = cmp.Or(err, s.waitForPartition()); err != nil {
+				return 0, err
+			}
+			return count, nil
+		}
+		buffer = buffer[:socketCount]
+	}
+	count, err := s.readConnection(buffer)
+	s.readBytes += uint64(count)
+	if channel != nil {
+		channel.recordSocketRead(s.readBytes)
+	}
+	return count, err
+}
+
+// waitForPartition blocks for as long as an injected partition would hold back bytes of the connection.
+func (s *socket) waitForPartition() error {
+	if s.partitioned == nil {
+		return nil
+	}
+	return s.raw.Read(func(uintptr) bool { return true })
+}
+
+func (s *socket) readConnection(buffer []byte) (int, error) {
 	if s.raw == nil || len(buffer) == 0 {
 		return s.Conn.Read(buffer)
 	}
@@ -104,8 +162,22 @@ func (s *socket) readBytes(buffer []byte) (int, error) {
 	return s.read.count, nil
 }
 
+// canBypassConn reports whether a write may go to the descriptor or to shared memory now.
+func (s *socket) canBypassConn() bool {
+	return s.raw != nil && (s.partitioned == nil || !s.partitioned.IsHoldingWrites())
+}
+
 func (s *socket) Write(data []byte) (int, error) {
-	isRaw := s.raw != nil && (s.partitioned == nil || !s.partitioned.IsHoldingWrites())
+	channel := s.shared.Load()
+	if channel != nil && channel.write(data, s.writtenBytes, s.canBypassConn(), s.hasMoreToWrite.Load()) {
+		return len(data), nil
+	}
+	s.writtenBytes += uint64(len(data))
+	return s.writeConnection(data)
+}
+
+func (s *socket) writeConnection(data []byte) (int, error) {
+	isRaw := s.canBypassConn()
 	if s.isCollecting.Load() && (!isRaw || len(s.backlog) > 0) {
 		s.backlog = append(s.backlog, data...)
 		return len(data), nil
@@ -126,7 +198,7 @@ func (s *socket) Write(data []byte) (int, error) {
 }
 
 // collectBacklog runs write, during which Write never blocks, and returns the bytes that the socket did
-// not take. The caller must write them before anything else.
+// not take. The caller must pass them to writeConnection before anything else.
 func (s *socket) collectBacklog(write func()) (backlog []byte) {
 	s.isCollecting.Store(true)
 	write()

@@ -7,6 +7,9 @@
 // the server answers with the preface. Any other answer means that the server speaks only gRPC. Then
 // both send message frames, and each ends with an end frame; the server's holds the status.
 // A frame is a kind byte, a big-endian 32-bit length, and that many bytes. TCP is the flow control.
+//
+// If both ends are on one Linux machine, the header frame offers shared memory (sharingOffer). The same bytes, with the
+// same TLS, then pass through a ring for each direction, and through the connection only when that is full (ring).
 package direct
 
 import (
@@ -91,7 +94,8 @@ func putFrameHeader(header []byte, kind byte, size int) {
 func (s *stream) writeFrame(kind byte, data mem.BufferSlice) error {
 	if len(data) == 1 && data.Len() >= uncopiedMessageBytes {
 		defer data.Free()
-		if s.isCompressed && kind == kindMessage && data.Len() >= minCompressedBytes {
+		isRemote := s.socket.shared.Load() == nil
+		if s.isCompressed && isRemote && kind == kindMessage && data.Len() >= minCompressedBytes {
 			return s.writeCompressedFrame(data[0].ReadOnlyData())
 		}
 		return s.writeUncopiedFrame(kind, data[0].ReadOnlyData())
