@@ -118,3 +118,16 @@ No checked history had a lost write or a wrong answer. The first version of this
 | 286 | `lockTermForChunk` never waits | At exactly `orderDeadline`, `After` was false and the timer fired at once, which only a simulated clock sustains. Fixed, with a test |
 | 329, 361 | Set 1 still answered that it has old disks, and publication had not recovered after 2 minutes | [K602](bugs/bug-k760-stale-report-of-replaced-disks.md): the schedule erased the only current disks. Nothing was lost by the cluster, but the examination found K760 |
 | 379 | A backfill chunk got `STREAM_NOT_FOUND` for its live stream 2 s into the run | The workload named the stream before it had opened it, and the answer was right. Chunks now name it only afterwards |
+
+### Why seven seeds did not replay
+
+Seeds 85, 203 and 219 each diverged in a pair of runs. A patch recorded the stack of each draw in memory. In seed 85 the first difference was a lock that a gateway takes only for a caller
+that it has not listed. Callers of unary calls are held by weak pointers, so their lifetime depends on the collector.
+
+| Attempt | Result |
+|---|---|
+| Printing each draw at once | Six equal runs. Comparing those with the runs of the next patch showed the lock |
+| Hashing no addresses inside struct keys, such as `weak.Pointer` | Seed 85 still took two courses. Kept, because the order of that map did depend on addresses |
+| Keeping every weak pointer valid | Four equal runs each of seeds 85 and 219, though on other courses than before |
+
+Why an object dies in different collections was not found. An exact run therefore never collects a caller; plain `go test` still does.
