@@ -66,8 +66,8 @@ func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService
 	}
 }
 
-func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, s.node.Timing.Extend(statusTimeout, 4))
+func (s *adminService) GetStatus(callerContext context.Context, request *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(callerContext, s.node.Timing.Extend(statusTimeout, 4))
 	defer cancel()
 	config := s.node.Config
 	nodes := append(s.node.GetMembers().ListOutboxMembers(), s.node.GetMembers().Coordinators.ListMembers()...)
@@ -89,6 +89,7 @@ func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatu
 		}
 	}
 	status.Redundancy = listRedundancy(s.node.GetMembers(), status)
+	status.Indexes = s.listIndexes(callerContext, status)
 	return status, nil
 }
 

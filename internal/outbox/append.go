@@ -71,6 +71,16 @@ func (s *appendService) Append(ctx context.Context, request *genpinv1.AppendRequ
 
 // startAppend decides on request and proposes what is new in it. After an error nothing was proposed.
 func (s *appendService) startAppend(ctx context.Context, member *partitionMember, request *genpinv1.AppendRequest) (*pendingAppend, error) {
+	return s.startEncodedAppend(ctx, member, request, func(encoder *ingest.Encoder, rules ingest.Rules, first int) *apierror.Error {
+		return encoder.EncodeAppend(rules, request, first)
+	})
+}
+
+// startEncodedAppend is startAppend with the mutations that encode gives for the transactions from index first.
+func (s *appendService) startEncodedAppend(
+	ctx context.Context, member *partitionMember, request *genpinv1.AppendRequest,
+	encode func(encoder *ingest.Encoder, rules ingest.Rules, first int) *apierror.Error,
+) (*pendingAppend, error) {
 	pending := &pendingAppend{startTime: time.Now(), lastSequence: request.FirstSequence}
 	pending.hasSequence = len(request.Transactions) > 0 || request.Part.GetCommit()
 	if request.Part == nil {
@@ -89,7 +99,7 @@ func (s *appendService) startAppend(ctx context.Context, member *partitionMember
 	defer encoder.Release()
 	for skippedCount := 0; ; {
 		err := s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error {
-			return encoder.EncodeAppend(rules, request, skippedCount)
+			return encode(encoder, rules, skippedCount)
 		})
 		if err != nil {
 			return nil, err

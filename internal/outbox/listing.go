@@ -12,6 +12,7 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -70,9 +71,12 @@ type itemLister struct {
 	marks []*genpinv1.MarkInvalid
 }
 
-// addRow lists the item of a row. A reverse edge is none, because no producer can write or delete it.
+// addRow lists the item of a row. A reverse edge or an index row is none, because no producer can write or delete it.
 func (l *itemLister) addRow(version storekit.Version) error {
 	if l.shard.Store == genpinv1.Store_STORE_GRAPH && schema.IsReverse(version.Subkey) {
+		return nil
+	}
+	if l.shard.Store == genpinv1.Store_STORE_DOCUMENT && storewire.IsIndexKey(version.Key) {
 		return nil
 	}
 	if err := l.addPut(version); err != nil || len(l.items)+len(l.marks) < maxListedItemCount {

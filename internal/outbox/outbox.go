@@ -147,6 +147,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		groups: groups, backfills: backfills, disk: disk, sets: sets, archive: setArchive, archiver: archiver,
 	}
 	genpinv1.RegisterOutboxServiceServer(n.GRPC, control)
+	genpinv1.RegisterIndexLogServiceServer(n.GRPC, newIndexLogService(appends.appendService))
 	outboxpb.RegisterBackupLocationServiceServer(n.GRPC, archiver.NewMarkerService())
 	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{
 		node: env.node, tailCutCount: env.options.tailCutCount,

@@ -44,9 +44,10 @@ func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err e
 		defer s.pool.Close()
 	}
 	if n.Spec.Store == cluster.StoreDocument {
-		var options document.Options
+		options := document.Options{Logger: n.Logger}
 		if engine == cluster.EngineDisk {
-			options = document.Options{KeepsBodiesInEngine: true, SpillDirectory: n.Directory}
+			options.KeepsBodiesInEngine = true
+			options.SpillDirectory = n.Directory
 		}
 		s.index = document.NewIndex(options)
 	}
@@ -69,6 +70,9 @@ func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err e
 	checkpointing.Go(func() { s.disk.RunCheckpointer(ctx) })
 	defer checkpointing.Wait()
 	defer cancel()
+	if s.index != nil {
+		return host.Run(ctx, n, documentStorage{s, n})
+	}
 	return host.Run(ctx, n, s)
 }
 

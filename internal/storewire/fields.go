@@ -84,6 +84,7 @@ const (
 	HitScore      = 2
 	HitGeneration = 3
 	HitValue      = 4
+	HitRankScore  = 5
 )
 
 // Fields of MutationList and Mutation.

@@ -37,10 +37,12 @@ func HasAppliedVectorName(encoded []byte) bool {
 // HitReader iterates over the hits of one SearchResult.
 type HitReader struct {
 	// Rest is the input after the current hit.
-	Rest        []byte
-	ID          []byte
-	Value       []byte
-	Score       float32
+	Rest  []byte
+	ID    []byte
+	Value []byte
+	Score float32
+	// RankScore is Score unless the hit has a rank_score.
+	RankScore   float32
 	Generation  uint64
 	IsMalformed bool
 }
@@ -54,8 +56,12 @@ func (h *HitReader) Next() bool {
 		}
 		*h = HitReader{Rest: result.Rest}
 		fields := wire.Reader{Rest: h.decodeUsualFields(result.Bytes)}
+		hasRankScore := false
 		for fields.Next() {
 			switch fields.Number {
+			case HitRankScore:
+				h.RankScore = math.Float32frombits(uint32(fields.Integer))
+				hasRankScore = true
 			case HitID:
 				h.ID = fields.Bytes
 			case HitScore:
@@ -65,6 +71,9 @@ func (h *HitReader) Next() bool {
 			case HitValue:
 				h.Value = fields.Bytes
 			}
+		}
+		if !hasRankScore {
+			h.RankScore = h.Score
 		}
 		h.IsMalformed = fields.IsMalformed
 		return !h.IsMalformed

@@ -315,8 +315,10 @@ func (x *DefinitionChunk) GetData() []byte {
 
 // IndexManifest says how the searches of a generation rank. A search without an active definition is exact.
 type IndexManifest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Entries       []*IndexEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Entries []*IndexEntry          `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	// No entry has these, and any of their chunks may exist: they are being written, or are to be deleted.
+	Unused        []*DefinitionReference `protobuf:"bytes,2,rep,name=unused,proto3" json:"unused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (*IndexManifest) Descriptor() ([]byte, []int) {
 func (x *IndexManifest) GetEntries() []*IndexEntry {
 	if x != nil {
 		return x.Entries
+	}
+	return nil
+}
+
+func (x *IndexManifest) GetUnused() []*DefinitionReference {
+	if x != nil {
+		return x.Unused
 	}
 	return nil
 }
@@ -516,8 +525,12 @@ type Calibration struct {
 	// For searches without and with a filter or predicate. A higher effort takes longer and has a higher recall.
 	Effort         uint32 `protobuf:"varint,2,opt,name=effort,proto3" json:"effort,omitempty"`
 	FilteredEffort uint32 `protobuf:"varint,3,opt,name=filtered_effort,json=filteredEffort,proto3" json:"filtered_effort,omitempty"`
-	// The lowest effort that stored vectors have needed as queries under this definition. A rise indicates drift.
-	BaselineEffort uint32 `protobuf:"varint,4,opt,name=baseline_effort,json=baselineEffort,proto3" json:"baseline_effort,omitempty"`
+	// The effort that stored vectors needed as queries at the definition's first calibration, and at this one.
+	FirstStoredEffort uint32 `protobuf:"varint,4,opt,name=first_stored_effort,json=firstStoredEffort,proto3" json:"first_stored_effort,omitempty"`
+	StoredEffort      uint32 `protobuf:"varint,7,opt,name=stored_effort,json=storedEffort,proto3" json:"stored_effort,omitempty"`
+	// The rows of the index, and the share of them that was written after the definition was trained.
+	RowCount    uint64  `protobuf:"varint,8,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	NewRowShare float64 `protobuf:"fixed64,9,opt,name=new_row_share,json=newRowShare,proto3" json:"new_row_share,omitempty"`
 	// The generation at which the queries were compared with exact search.
 	Generation    uint64               `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	Measurements  []*RecallMeasurement `protobuf:"bytes,6,rep,name=measurements,proto3" json:"measurements,omitempty"`
@@ -576,9 +589,30 @@ func (x *Calibration) GetFilteredEffort() uint32 {
 	return 0
 }
 
-func (x *Calibration) GetBaselineEffort() uint32 {
+func (x *Calibration) GetFirstStoredEffort() uint32 {
 	if x != nil {
-		return x.BaselineEffort
+		return x.FirstStoredEffort
+	}
+	return 0
+}
+
+func (x *Calibration) GetStoredEffort() uint32 {
+	if x != nil {
+		return x.StoredEffort
+	}
+	return 0
+}
+
+func (x *Calibration) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *Calibration) GetNewRowShare() float64 {
+	if x != nil {
+		return x.NewRowShare
 	}
 	return 0
 }
@@ -677,10 +711,11 @@ func (x *RecallMeasurement) GetPreviousRecall() float64 {
 }
 
 type GetIndexStateRequest struct {
-	state                 protoimpl.MessageState `protogen:"open.v1"`
-	IncludeSampledQueries bool                   `protobuf:"varint,1,opt,name=include_sampled_queries,json=includeSampledQueries,proto3" json:"include_sampled_queries,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Returns the host's sample of the searches of this index, and begins a new one. Only kind and name are set.
+	TakeQueriesOf *IndexEntry `protobuf:"bytes,1,opt,name=take_queries_of,json=takeQueriesOf,proto3" json:"take_queries_of,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetIndexStateRequest) Reset() {
@@ -713,27 +748,23 @@ func (*GetIndexStateRequest) Descriptor() ([]byte, []int) {
 	return file_genpin_v1_index_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *GetIndexStateRequest) GetIncludeSampledQueries() bool {
+func (x *GetIndexStateRequest) GetTakeQueriesOf() *IndexEntry {
 	if x != nil {
-		return x.IncludeSampledQueries
+		return x.TakeQueriesOf
 	}
-	return false
+	return nil
 }
 
 type IndexHostState struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	HistoryId uint64                 `protobuf:"varint,1,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// The manifest of the host's newest generation.
-	Generation uint64         `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
-	Manifest   *IndexManifest `protobuf:"bytes,3,opt,name=manifest,proto3" json:"manifest,omitempty"`
-	// The definitions that the host can search with, in all its shards.
-	BuiltDefinitionIds []uint64 `protobuf:"fixed64,4,rep,packed,name=built_definition_ids,json=builtDefinitionIds,proto3" json:"built_definition_ids,omitempty"`
-	// Recent searches of the vectors that have a recall.
-	SampledQueries []*SearchQuery `protobuf:"bytes,5,rep,name=sampled_queries,json=sampledQueries,proto3" json:"sampled_queries,omitempty"`
-	// Set by the controller while it works on an index, or if its last step has failed.
-	ControllerActivity string `protobuf:"bytes,6,opt,name=controller_activity,json=controllerActivity,proto3" json:"controller_activity,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The definitions that the host can search with.
+	BuiltDefinitionIds []uint64       `protobuf:"fixed64,1,rep,packed,name=built_definition_ids,json=builtDefinitionIds,proto3" json:"built_definition_ids,omitempty"`
+	SampledQueries     []*SearchQuery `protobuf:"bytes,2,rep,name=sampled_queries,json=sampledQueries,proto3" json:"sampled_queries,omitempty"`
+	// One for each index of the schema, if the host holds shard 0.
+	Indexes       []*IndexStatus `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	IsController  bool           `protobuf:"varint,4,opt,name=is_controller,json=isController,proto3" json:"is_controller,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexHostState) Reset() {
@@ -766,27 +797,6 @@ func (*IndexHostState) Descriptor() ([]byte, []int) {
 	return file_genpin_v1_index_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *IndexHostState) GetHistoryId() uint64 {
-	if x != nil {
-		return x.HistoryId
-	}
-	return 0
-}
-
-func (x *IndexHostState) GetGeneration() uint64 {
-	if x != nil {
-		return x.Generation
-	}
-	return 0
-}
-
-func (x *IndexHostState) GetManifest() *IndexManifest {
-	if x != nil {
-		return x.Manifest
-	}
-	return nil
-}
-
 func (x *IndexHostState) GetBuiltDefinitionIds() []uint64 {
 	if x != nil {
 		return x.BuiltDefinitionIds
@@ -801,22 +811,36 @@ func (x *IndexHostState) GetSampledQueries() []*SearchQuery {
 	return nil
 }
 
-func (x *IndexHostState) GetControllerActivity() string {
+func (x *IndexHostState) GetIndexes() []*IndexStatus {
 	if x != nil {
-		return x.ControllerActivity
+		return x.Indexes
 	}
-	return ""
+	return nil
 }
 
-// IndexStatus describes the index of one vector that has a recall in the schema.
+func (x *IndexHostState) GetIsController() bool {
+	if x != nil {
+		return x.IsController
+	}
+	return false
+}
+
+// IndexStatus describes an index that the schema asks for.
 type IndexStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	Entry *IndexEntry            `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// It has only kind and name until a definition is staged.
+	Entry *IndexEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
+	// That of the schema.
+	TargetRecall float64 `protobuf:"fixed64,2,opt,name=target_recall,json=targetRecall,proto3" json:"target_recall,omitempty"`
 	// The hosts that have not built entry's definitions yet. One that lacks the active one answers no search with it.
-	BuildingHosts      []string `protobuf:"bytes,2,rep,name=building_hosts,json=buildingHosts,proto3" json:"building_hosts,omitempty"`
-	ControllerActivity string   `protobuf:"bytes,3,opt,name=controller_activity,json=controllerActivity,proto3" json:"controller_activity,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	BuildingHosts []string `protobuf:"bytes,3,rep,name=building_hosts,json=buildingHosts,proto3" json:"building_hosts,omitempty"`
+	// What the controller does or waits for, or why its last step has failed. Empty if nothing is due.
+	Activity string `protobuf:"bytes,4,opt,name=activity,proto3" json:"activity,omitempty"`
+	// The searches without and with a filter that the answering host has sampled since the controller last took them.
+	UnfilteredQueryCount uint32 `protobuf:"varint,5,opt,name=unfiltered_query_count,json=unfilteredQueryCount,proto3" json:"unfiltered_query_count,omitempty"`
+	FilteredQueryCount   uint32 `protobuf:"varint,6,opt,name=filtered_query_count,json=filteredQueryCount,proto3" json:"filtered_query_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *IndexStatus) Reset() {
@@ -856,6 +880,13 @@ func (x *IndexStatus) GetEntry() *IndexEntry {
 	return nil
 }
 
+func (x *IndexStatus) GetTargetRecall() float64 {
+	if x != nil {
+		return x.TargetRecall
+	}
+	return 0
+}
+
 func (x *IndexStatus) GetBuildingHosts() []string {
 	if x != nil {
 		return x.BuildingHosts
@@ -863,11 +894,206 @@ func (x *IndexStatus) GetBuildingHosts() []string {
 	return nil
 }
 
-func (x *IndexStatus) GetControllerActivity() string {
+func (x *IndexStatus) GetActivity() string {
 	if x != nil {
-		return x.ControllerActivity
+		return x.Activity
 	}
 	return ""
+}
+
+func (x *IndexStatus) GetUnfilteredQueryCount() uint32 {
+	if x != nil {
+		return x.UnfilteredQueryCount
+	}
+	return 0
+}
+
+func (x *IndexStatus) GetFilteredQueryCount() uint32 {
+	if x != nil {
+		return x.FilteredQueryCount
+	}
+	return 0
+}
+
+type SampleRowsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  IndexKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=genpin.v1.IndexKind" json:"kind,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Shard uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	Limit uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Return the labels and properties instead of the vector.
+	OnlyLabels    bool `protobuf:"varint,5,opt,name=only_labels,json=onlyLabels,proto3" json:"only_labels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleRowsRequest) Reset() {
+	*x = SampleRowsRequest{}
+	mi := &file_genpin_v1_index_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleRowsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleRowsRequest) ProtoMessage() {}
+
+func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_index_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleRowsRequest.ProtoReflect.Descriptor instead.
+func (*SampleRowsRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SampleRowsRequest) GetKind() IndexKind {
+	if x != nil {
+		return x.Kind
+	}
+	return IndexKind_INDEX_KIND_UNSPECIFIED
+}
+
+func (x *SampleRowsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SampleRowsRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SampleRowsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *SampleRowsRequest) GetOnlyLabels() bool {
+	if x != nil {
+		return x.OnlyLabels
+	}
+	return false
+}
+
+type SampleRowsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []*SampledRow          `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SampleRowsResponse) Reset() {
+	*x = SampleRowsResponse{}
+	mi := &file_genpin_v1_index_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampleRowsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampleRowsResponse) ProtoMessage() {}
+
+func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_index_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampleRowsResponse.ProtoReflect.Descriptor instead.
+func (*SampleRowsResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SampleRowsResponse) GetRows() []*SampledRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+type SampledRow struct {
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Id                []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	WrittenGeneration uint64                 `protobuf:"varint,2,opt,name=written_generation,json=writtenGeneration,proto3" json:"written_generation,omitempty"`
+	Document          *StoredDocument        `protobuf:"bytes,3,opt,name=document,proto3" json:"document,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SampledRow) Reset() {
+	*x = SampledRow{}
+	mi := &file_genpin_v1_index_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SampledRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SampledRow) ProtoMessage() {}
+
+func (x *SampledRow) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_index_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SampledRow.ProtoReflect.Descriptor instead.
+func (*SampledRow) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SampledRow) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *SampledRow) GetWrittenGeneration() uint64 {
+	if x != nil {
+		return x.WrittenGeneration
+	}
+	return 0
+}
+
+func (x *SampledRow) GetDocument() *StoredDocument {
+	if x != nil {
+		return x.Document
+	}
+	return nil
 }
 
 var File_genpin_v1_index_proto protoreflect.FileDescriptor
@@ -888,9 +1114,10 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"\x0fDefinitionChunk\x12#\n" +
 	"\rdefinition_id\x18\x01 \x01(\x06R\fdefinitionId\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"@\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"x\n" +
 	"\rIndexManifest\x12/\n" +
-	"\aentries\x18\x01 \x03(\v2\x15.genpin.v1.IndexEntryR\aentries\"\xf4\x01\n" +
+	"\aentries\x18\x01 \x03(\v2\x15.genpin.v1.IndexEntryR\aentries\x126\n" +
+	"\x06unused\x18\x02 \x03(\v2\x1e.genpin.v1.DefinitionReferenceR\x06unused\"\xf4\x01\n" +
 	"\n" +
 	"IndexEntry\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.genpin.v1.IndexKindR\x04kind\x12\x12\n" +
@@ -903,12 +1130,15 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
 	"chunkCount\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12-\n" +
-	"\x12trained_generation\x18\x04 \x01(\x04R\x11trainedGeneration\"\xfe\x01\n" +
+	"\x12trained_generation\x18\x04 \x01(\x04R\x11trainedGeneration\"\xeb\x02\n" +
 	"\vCalibration\x12#\n" +
 	"\rtarget_recall\x18\x01 \x01(\x01R\ftargetRecall\x12\x16\n" +
 	"\x06effort\x18\x02 \x01(\rR\x06effort\x12'\n" +
-	"\x0ffiltered_effort\x18\x03 \x01(\rR\x0efilteredEffort\x12'\n" +
-	"\x0fbaseline_effort\x18\x04 \x01(\rR\x0ebaselineEffort\x12\x1e\n" +
+	"\x0ffiltered_effort\x18\x03 \x01(\rR\x0efilteredEffort\x12.\n" +
+	"\x13first_stored_effort\x18\x04 \x01(\rR\x11firstStoredEffort\x12#\n" +
+	"\rstored_effort\x18\a \x01(\rR\fstoredEffort\x12\x1b\n" +
+	"\trow_count\x18\b \x01(\x04R\browCount\x12\"\n" +
+	"\rnew_row_share\x18\t \x01(\x01R\vnewRowShare\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12@\n" +
@@ -921,23 +1151,35 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"\x06recall\x18\x03 \x01(\x01R\x06recall\x12\x1d\n" +
 	"\n" +
 	"recall_p05\x18\x04 \x01(\x01R\trecallP05\x12'\n" +
-	"\x0fprevious_recall\x18\x05 \x01(\x01R\x0epreviousRecall\"N\n" +
-	"\x14GetIndexStateRequest\x126\n" +
-	"\x17include_sampled_queries\x18\x01 \x01(\bR\x15includeSampledQueries\"\xa9\x02\n" +
-	"\x0eIndexHostState\x12\x1d\n" +
-	"\n" +
-	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1e\n" +
-	"\n" +
-	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x124\n" +
-	"\bmanifest\x18\x03 \x01(\v2\x18.genpin.v1.IndexManifestR\bmanifest\x120\n" +
-	"\x14built_definition_ids\x18\x04 \x03(\x06R\x12builtDefinitionIds\x12?\n" +
-	"\x0fsampled_queries\x18\x05 \x03(\v2\x16.genpin.v1.SearchQueryR\x0esampledQueries\x12/\n" +
-	"\x13controller_activity\x18\x06 \x01(\tR\x12controllerActivity\"\x92\x01\n" +
+	"\x0fprevious_recall\x18\x05 \x01(\x01R\x0epreviousRecall\"U\n" +
+	"\x14GetIndexStateRequest\x12=\n" +
+	"\x0ftake_queries_of\x18\x01 \x01(\v2\x15.genpin.v1.IndexEntryR\rtakeQueriesOf\"\xda\x01\n" +
+	"\x0eIndexHostState\x120\n" +
+	"\x14built_definition_ids\x18\x01 \x03(\x06R\x12builtDefinitionIds\x12?\n" +
+	"\x0fsampled_queries\x18\x02 \x03(\v2\x16.genpin.v1.SearchQueryR\x0esampledQueries\x120\n" +
+	"\aindexes\x18\x03 \x03(\v2\x16.genpin.v1.IndexStatusR\aindexes\x12#\n" +
+	"\ris_controller\x18\x04 \x01(\bR\fisController\"\x8a\x02\n" +
 	"\vIndexStatus\x12+\n" +
-	"\x05entry\x18\x01 \x01(\v2\x15.genpin.v1.IndexEntryR\x05entry\x12%\n" +
-	"\x0ebuilding_hosts\x18\x02 \x03(\tR\rbuildingHosts\x12/\n" +
-	"\x13controller_activity\x18\x03 \x01(\tR\x12controllerActivity*>\n" +
+	"\x05entry\x18\x01 \x01(\v2\x15.genpin.v1.IndexEntryR\x05entry\x12#\n" +
+	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x12%\n" +
+	"\x0ebuilding_hosts\x18\x03 \x03(\tR\rbuildingHosts\x12\x1a\n" +
+	"\bactivity\x18\x04 \x01(\tR\bactivity\x124\n" +
+	"\x16unfiltered_query_count\x18\x05 \x01(\rR\x14unfilteredQueryCount\x120\n" +
+	"\x14filtered_query_count\x18\x06 \x01(\rR\x12filteredQueryCount\"\x9e\x01\n" +
+	"\x11SampleRowsRequest\x12(\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x14.genpin.v1.IndexKindR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1f\n" +
+	"\vonly_labels\x18\x05 \x01(\bR\n" +
+	"onlyLabels\"?\n" +
+	"\x12SampleRowsResponse\x12)\n" +
+	"\x04rows\x18\x01 \x03(\v2\x15.genpin.v1.SampledRowR\x04rows\"\x82\x01\n" +
+	"\n" +
+	"SampledRow\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
+	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x125\n" +
+	"\bdocument\x18\x03 \x01(\v2\x19.genpin.v1.StoredDocumentR\bdocument*>\n" +
 	"\tIndexKind\x12\x1a\n" +
 	"\x16INDEX_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11INDEX_KIND_VECTOR\x10\x01*\xb9\x01\n" +
@@ -950,9 +1192,11 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"\x19QUERY_CLASS_MEDIUM_FILTER\x10\x04\x12\x1d\n" +
 	"\x19QUERY_CLASS_NARROW_FILTER\x10\x052k\n" +
 	"\x0fIndexLogService\x12X\n" +
-	"\x0fAppendIndexRows\x12!.genpin.v1.AppendIndexRowsRequest\x1a\".genpin.v1.AppendIndexRowsResponse2[\n" +
+	"\x0fAppendIndexRows\x12!.genpin.v1.AppendIndexRowsRequest\x1a\".genpin.v1.AppendIndexRowsResponse2\xa8\x01\n" +
 	"\fIndexService\x12K\n" +
-	"\rGetIndexState\x12\x1f.genpin.v1.GetIndexStateRequest\x1a\x19.genpin.v1.IndexHostStateB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"\rGetIndexState\x12\x1f.genpin.v1.GetIndexStateRequest\x1a\x19.genpin.v1.IndexHostState\x12K\n" +
+	"\n" +
+	"SampleRows\x12\x1c.genpin.v1.SampleRowsRequest\x1a\x1d.genpin.v1.SampleRowsResponse0\x01B2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_index_proto_rawDescOnce sync.Once
@@ -967,7 +1211,7 @@ func file_genpin_v1_index_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_index_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_genpin_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_genpin_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_genpin_v1_index_proto_goTypes = []any{
 	(IndexKind)(0),                  // 0: genpin.v1.IndexKind
 	(QueryClass)(0),                 // 1: genpin.v1.QueryClass
@@ -982,30 +1226,41 @@ var file_genpin_v1_index_proto_goTypes = []any{
 	(*GetIndexStateRequest)(nil),    // 10: genpin.v1.GetIndexStateRequest
 	(*IndexHostState)(nil),          // 11: genpin.v1.IndexHostState
 	(*IndexStatus)(nil),             // 12: genpin.v1.IndexStatus
-	(*SearchQuery)(nil),             // 13: genpin.v1.SearchQuery
+	(*SampleRowsRequest)(nil),       // 13: genpin.v1.SampleRowsRequest
+	(*SampleRowsResponse)(nil),      // 14: genpin.v1.SampleRowsResponse
+	(*SampledRow)(nil),              // 15: genpin.v1.SampledRow
+	(*SearchQuery)(nil),             // 16: genpin.v1.SearchQuery
+	(*StoredDocument)(nil),          // 17: genpin.v1.StoredDocument
 }
 var file_genpin_v1_index_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.AppendIndexRowsRequest.manifest:type_name -> genpin.v1.IndexManifest
 	4,  // 1: genpin.v1.AppendIndexRowsRequest.chunks:type_name -> genpin.v1.DefinitionChunk
 	6,  // 2: genpin.v1.IndexManifest.entries:type_name -> genpin.v1.IndexEntry
-	0,  // 3: genpin.v1.IndexEntry.kind:type_name -> genpin.v1.IndexKind
-	7,  // 4: genpin.v1.IndexEntry.active:type_name -> genpin.v1.DefinitionReference
-	7,  // 5: genpin.v1.IndexEntry.staged:type_name -> genpin.v1.DefinitionReference
-	8,  // 6: genpin.v1.IndexEntry.calibration:type_name -> genpin.v1.Calibration
-	9,  // 7: genpin.v1.Calibration.measurements:type_name -> genpin.v1.RecallMeasurement
-	1,  // 8: genpin.v1.RecallMeasurement.query_class:type_name -> genpin.v1.QueryClass
-	5,  // 9: genpin.v1.IndexHostState.manifest:type_name -> genpin.v1.IndexManifest
-	13, // 10: genpin.v1.IndexHostState.sampled_queries:type_name -> genpin.v1.SearchQuery
-	6,  // 11: genpin.v1.IndexStatus.entry:type_name -> genpin.v1.IndexEntry
-	2,  // 12: genpin.v1.IndexLogService.AppendIndexRows:input_type -> genpin.v1.AppendIndexRowsRequest
-	10, // 13: genpin.v1.IndexService.GetIndexState:input_type -> genpin.v1.GetIndexStateRequest
-	3,  // 14: genpin.v1.IndexLogService.AppendIndexRows:output_type -> genpin.v1.AppendIndexRowsResponse
-	11, // 15: genpin.v1.IndexService.GetIndexState:output_type -> genpin.v1.IndexHostState
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	7,  // 3: genpin.v1.IndexManifest.unused:type_name -> genpin.v1.DefinitionReference
+	0,  // 4: genpin.v1.IndexEntry.kind:type_name -> genpin.v1.IndexKind
+	7,  // 5: genpin.v1.IndexEntry.active:type_name -> genpin.v1.DefinitionReference
+	7,  // 6: genpin.v1.IndexEntry.staged:type_name -> genpin.v1.DefinitionReference
+	8,  // 7: genpin.v1.IndexEntry.calibration:type_name -> genpin.v1.Calibration
+	9,  // 8: genpin.v1.Calibration.measurements:type_name -> genpin.v1.RecallMeasurement
+	1,  // 9: genpin.v1.RecallMeasurement.query_class:type_name -> genpin.v1.QueryClass
+	6,  // 10: genpin.v1.GetIndexStateRequest.take_queries_of:type_name -> genpin.v1.IndexEntry
+	16, // 11: genpin.v1.IndexHostState.sampled_queries:type_name -> genpin.v1.SearchQuery
+	12, // 12: genpin.v1.IndexHostState.indexes:type_name -> genpin.v1.IndexStatus
+	6,  // 13: genpin.v1.IndexStatus.entry:type_name -> genpin.v1.IndexEntry
+	0,  // 14: genpin.v1.SampleRowsRequest.kind:type_name -> genpin.v1.IndexKind
+	15, // 15: genpin.v1.SampleRowsResponse.rows:type_name -> genpin.v1.SampledRow
+	17, // 16: genpin.v1.SampledRow.document:type_name -> genpin.v1.StoredDocument
+	2,  // 17: genpin.v1.IndexLogService.AppendIndexRows:input_type -> genpin.v1.AppendIndexRowsRequest
+	10, // 18: genpin.v1.IndexService.GetIndexState:input_type -> genpin.v1.GetIndexStateRequest
+	13, // 19: genpin.v1.IndexService.SampleRows:input_type -> genpin.v1.SampleRowsRequest
+	3,  // 20: genpin.v1.IndexLogService.AppendIndexRows:output_type -> genpin.v1.AppendIndexRowsResponse
+	11, // 21: genpin.v1.IndexService.GetIndexState:output_type -> genpin.v1.IndexHostState
+	14, // 22: genpin.v1.IndexService.SampleRows:output_type -> genpin.v1.SampleRowsResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_index_proto_init() }
@@ -1020,7 +1275,7 @@ func file_genpin_v1_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_index_proto_rawDesc), len(file_genpin_v1_index_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

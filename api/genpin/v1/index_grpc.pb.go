@@ -128,6 +128,7 @@ var IndexLogService_ServiceDesc = grpc.ServiceDesc{
 
 const (
 	IndexService_GetIndexState_FullMethodName = "/genpin.v1.IndexService/GetIndexState"
+	IndexService_SampleRows_FullMethodName    = "/genpin.v1.IndexService/SampleRows"
 )
 
 // IndexServiceClient is the client API for IndexService service.
@@ -137,6 +138,8 @@ const (
 // IndexService is served by every document host that has a built-in engine.
 type IndexServiceClient interface {
 	GetIndexState(ctx context.Context, in *GetIndexStateRequest, opts ...grpc.CallOption) (*IndexHostState, error)
+	// SampleRows streams a uniform sample of the newest rows of one index in one shard.
+	SampleRows(ctx context.Context, in *SampleRowsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SampleRowsResponse], error)
 }
 
 type indexServiceClient struct {
@@ -157,6 +160,25 @@ func (c *indexServiceClient) GetIndexState(ctx context.Context, in *GetIndexStat
 	return out, nil
 }
 
+func (c *indexServiceClient) SampleRows(ctx context.Context, in *SampleRowsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SampleRowsResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &IndexService_ServiceDesc.Streams[0], IndexService_SampleRows_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[SampleRowsRequest, SampleRowsResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type IndexService_SampleRowsClient = grpc.ServerStreamingClient[SampleRowsResponse]
+
 // IndexServiceServer is the server API for IndexService service.
 // All implementations must embed UnimplementedIndexServiceServer
 // for forward compatibility.
@@ -164,6 +186,8 @@ func (c *indexServiceClient) GetIndexState(ctx context.Context, in *GetIndexStat
 // IndexService is served by every document host that has a built-in engine.
 type IndexServiceServer interface {
 	GetIndexState(context.Context, *GetIndexStateRequest) (*IndexHostState, error)
+	// SampleRows streams a uniform sample of the newest rows of one index in one shard.
+	SampleRows(*SampleRowsRequest, grpc.ServerStreamingServer[SampleRowsResponse]) error
 	mustEmbedUnimplementedIndexServiceServer()
 }
 
@@ -176,6 +200,9 @@ type UnimplementedIndexServiceServer struct{}
 
 func (UnimplementedIndexServiceServer) GetIndexState(context.Context, *GetIndexStateRequest) (*IndexHostState, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetIndexState not implemented")
+}
+func (UnimplementedIndexServiceServer) SampleRows(*SampleRowsRequest, grpc.ServerStreamingServer[SampleRowsResponse]) error {
+	return status.Error(codes.Unimplemented, "method SampleRows not implemented")
 }
 func (UnimplementedIndexServiceServer) mustEmbedUnimplementedIndexServiceServer() {}
 func (UnimplementedIndexServiceServer) testEmbeddedByValue()                      {}
@@ -216,6 +243,17 @@ func _IndexService_GetIndexState_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _IndexService_SampleRows_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(SampleRowsRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(IndexServiceServer).SampleRows(m, &grpc.GenericServerStream[SampleRowsRequest, SampleRowsResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type IndexService_SampleRowsServer = grpc.ServerStreamingServer[SampleRowsResponse]
+
 // IndexService_ServiceDesc is the grpc.ServiceDesc for IndexService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -228,6 +266,12 @@ var IndexService_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _IndexService_GetIndexState_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "SampleRows",
+			Handler:       _IndexService_SampleRows_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "genpin/v1/index.proto",
 }

@@ -1228,9 +1228,10 @@ func (x *SearchQuery) GetTrial() *SearchTrial {
 
 // SearchTrial ranks with a definition of the generation's IndexManifest, which may be a staged one, at any effort.
 type SearchTrial struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DefinitionId  uint64                 `protobuf:"fixed64,1,opt,name=definition_id,json=definitionId,proto3" json:"definition_id,omitempty"`
-	Effort        uint32                 `protobuf:"varint,2,opt,name=effort,proto3" json:"effort,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 makes the search exact.
+	DefinitionId  uint64 `protobuf:"fixed64,1,opt,name=definition_id,json=definitionId,proto3" json:"definition_id,omitempty"`
+	Effort        uint32 `protobuf:"varint,2,opt,name=effort,proto3" json:"effort,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

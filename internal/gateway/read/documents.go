@@ -166,7 +166,7 @@ func (r *Read) addSearchResult(result []byte) *apierror.Error {
 	return r.collectBodies()
 }
 
-// mergeHits takes the best k hits of the sorted results, and reports whether those are well-formed.
+// mergeHits takes the best k hits of the sorted results by rank score, orders them by score, and reports whether those are well-formed.
 func (r *Read) mergeHits() bool {
 	d := &r.documents
 	readers := r.workspace.hitReaders[:0]
@@ -185,12 +185,11 @@ func (r *Read) mergeHits() bool {
 		best := &readers[0]
 		for i := 1; i < len(readers); i++ {
 			other := &readers[i]
-			if other.Score > best.Score || other.Score == best.Score && bytes.Compare(other.ID, best.ID) < 0 {
+			if other.RankScore > best.RankScore || other.RankScore == best.RankScore && bytes.Compare(other.ID, best.ID) < 0 {
 				best = other
 			}
 		}
-		d.hits = append(d.hits, hit{score: best.Score, stored: best.Value})
-		d.entries = append(d.entries, cache.Entry{ID: best.ID, Generation: best.Generation})
+		d.insertHit(best)
 		if best.Next() {
 			continue
 		}
@@ -201,6 +200,20 @@ func (r *Read) mergeHits() bool {
 		readers = readers[:len(readers)-1]
 	}
 	return true
+}
+
+// insertHit keeps the hits ordered by descending score, then ascending id. Those of an exact search arrive in that order.
+func (d *documents) insertHit(found *storewire.HitReader) {
+	index := len(d.hits)
+	for ; index > 0; index-- {
+		score := d.hits[index-1].score
+		isTieInOrder := score == found.Score && bytes.Compare(d.entries[index-1].ID, found.ID) <= 0
+		if score > found.Score || isTieInOrder {
+			break
+		}
+	}
+	d.hits = slices.Insert(d.hits, index, hit{score: found.Score, stored: found.Value})
+	d.entries = slices.Insert(d.entries, index, cache.Entry{ID: found.ID, Generation: found.Generation})
 }
 
 // collectBodies takes the next bodies from the cache or the search results, or else requests them.

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"log/slog"
 	"maps"
 	"runtime"
 	"sync"
@@ -13,6 +14,8 @@ import (
 type Options struct {
 	// CoreCount bounds the goroutines that search at a time. The default is GOMAXPROCS.
 	CoreCount int
+	// Logger may be nil.
+	Logger *slog.Logger
 	// KeepsBodiesInEngine must be set for NewDiskStore, and only for that. It leaves labels and text in the inner
 	// engines, which costs an engine read for each hit that needs them. See journal/document-bodies.md.
 	KeepsBodiesInEngine bool
@@ -27,6 +30,7 @@ type Index struct {
 	mutex sync.Mutex
 	// spaces has several elements for one name only while stores of different histories coexist.
 	spaces map[spaceKey]*vectorSpace
+	builds map[buildKey]*definitionBuild
 	// newestSpaces has, for each name, the element of spaces that a Store joined last. The map is immutable.
 	newestSpaces atomic.Pointer[map[string]*vectorSpace]
 }
@@ -43,8 +47,9 @@ type vectorSpace struct {
 	searcher vector.Searcher
 	spaceKey
 	scheduler *scheduler
-	// storeCount is guarded by Index.mutex.
-	storeCount int
+	samples   querySamples
+	// userCount counts the stores and the builds. It is guarded by Index.mutex.
+	userCount int
 }
 
 // NewIndex returns an Index without stores.
@@ -52,7 +57,10 @@ func NewIndex(options Options) *Index {
 	if options.CoreCount < 1 {
 		options.CoreCount = runtime.GOMAXPROCS(0)
 	}
-	x := &Index{options: options, spaces: map[spaceKey]*vectorSpace{}}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	x := &Index{options: options, spaces: map[spaceKey]*vectorSpace{}, builds: map[buildKey]*definitionBuild{}}
 	x.newestSpaces.Store(&map[string]*vectorSpace{})
 	return x
 }
@@ -72,20 +80,23 @@ func (x *Index) acquireSpace(key spaceKey) (*vectorSpace, error) {
 		space.scheduler = newScheduler(x.options.CoreCount, space.searcher)
 		x.spaces[key] = space
 	}
-	space.storeCount++
+	space.userCount++
 	newestSpaces := maps.Clone(*x.newestSpaces.Load())
 	newestSpaces[key.name] = space
 	x.newestSpaces.Store(&newestSpaces)
 	return space, nil
 }
 
-// closeRows closes rows, and its space if no other Store uses that.
+// closeRows closes rows, and its space if nothing else uses that.
 func (x *Index) closeRows(rows *storeRows) {
 	rows.Close()
-	space := rows.space
+	x.releaseSpace(rows.space)
+}
+
+func (x *Index) releaseSpace(space *vectorSpace) {
 	x.mutex.Lock()
-	space.storeCount--
-	isUnused := space.storeCount == 0
+	space.userCount--
+	isUnused := space.userCount == 0
 	if isUnused {
 		delete(x.spaces, space.spaceKey)
 		newestSpaces := maps.Clone(*x.newestSpaces.Load())

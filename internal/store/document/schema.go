@@ -26,6 +26,9 @@ func (s *Store) SetSchema(newest *genpinv1.Schema) error {
 		if err := s.setVectorLocked(described); err != nil {
 			return fmt.Errorf("document schema: vector %q: %w", described.Name, err)
 		}
+		if rows := s.getRows(described.Name); rows != nil {
+			rows.space.samples.isEnabled.Store(schema.IsApproximate(described))
+		}
 		if described.EndGeneration != 0 {
 			vectorEnds[described.Name] = described.EndGeneration
 		}

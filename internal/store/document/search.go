@@ -47,7 +47,7 @@ type Query struct {
 
 // Result is the answer to one Query.
 type Result struct {
-	// Hits is ordered by descending score, then ascending id. Values have no vector.
+	// Hits is ordered by descending rank score, then ascending id. Values have no vector.
 	Hits []*genpinv1.SearchHit
 	// InvalidDocumentCount is the number of marks in the query's stores at its generation.
 	InvalidDocumentCount uint64
@@ -73,11 +73,13 @@ type pendingSearch struct {
 	filters [][]string
 	// program is nil if the query has no predicate.
 	program *predicate.Program
+	ranking ranking
 
 	found        vector.HitBuffer
 	engineValues []byte
 	session      mvcc.DiskSession
 	messages     []genpinv1.SearchHit
+	rankScores   []float32
 	hits         []*genpinv1.SearchHit
 	release      func()
 }
@@ -101,6 +103,7 @@ func (p *pendingSearch) releaseToPool() {
 	p.result = nil
 	p.space = nil
 	p.program = nil
+	p.ranking = ranking{}
 	clear(p.stores)
 	clear(p.shards)
 	clear(p.filters)
@@ -115,7 +118,8 @@ func isHeavyRequest(request *genpinv1.SearchQuery) bool {
 	predicate.VisitComparisons(request.Predicate, func(comparison *genpinv1.Predicate) {
 		labelCount += max(len(comparison.Values), labelsPerComparison)
 	})
-	return request.K > maxLightK || labelCount > maxLightLabelCount
+	// The index controller's searches can be exact, and so much slower than those beside them.
+	return request.Trial != nil || request.K > maxLightK || labelCount > maxLightLabelCount
 }
 
 // IsQuick reports whether a Search of requests is expected to be so short that other work may wait for it.
@@ -169,6 +173,7 @@ func (x *Index) runSearches(searches []*pendingSearch) {
 		queries[i] = vector.Query{
 			Generation: request.Generation, Vector: request.Vector, K: int(request.K),
 			Filters: search.filters, Predicate: search.program, Shards: search.shards, Buffer: &search.found,
+			Approximate: search.ranking.approximate, Effort: search.ranking.effort,
 		}
 		if request.VectorName != "" {
 			queries[i].Payloads = vector.PayloadRule{RemainingBytes: math.MaxInt}
@@ -204,6 +209,7 @@ func (p *pendingSearch) begin(query Query, result *Result) {
 	p.shards = p.shards[:0]
 	p.filters = p.filters[:0]
 	p.program = nil
+	p.ranking = ranking{}
 	if request.GetK() < 1 || request.GetK() > limits.MaxK {
 		result.Err = fmt.Errorf("%w: k is %d, expected 1 to %d", ErrInvalidQuery, request.GetK(), limits.MaxK)
 		return
@@ -217,8 +223,12 @@ func (p *pendingSearch) begin(query Query, result *Result) {
 		p.program = program
 	}
 	for _, store := range query.Stores {
-		// The counts are read first, so that the check of the floor validates them.
+		// The counts and the ranking are read first, so that the check of the floor validates them.
 		rows, missingCount, err := store.findRows(request.VectorName, request.Generation)
+		if err == nil && p.space == nil {
+			// All shards have the same manifest.
+			p.ranking, err = store.findRanking(request)
+		}
 		result.MissingVectorCount += uint64(missingCount)
 		result.InvalidDocumentCount += uint64(store.documentCounts[markedDocument].getCount(request.Generation))
 		if err = cmp.Or(store.checkReadable(request.Generation), err); err != nil {
@@ -252,6 +262,7 @@ func (p *pendingSearch) finish(found vector.Result, keepsBodiesInEngine bool) {
 		}
 		return
 	}
+	p.space.samples.offerQuery(p.request)
 	valueRule := found.Payloads
 	isNamed := p.request.VectorName != ""
 	if isNamed {
@@ -272,6 +283,7 @@ func (p *pendingSearch) finish(found vector.Result, keepsBodiesInEngine bool) {
 	}
 	p.messages = slices.Grow(p.messages[:0], len(found.Hits))[:len(found.Hits)]
 	kernel.PrefetchSlice(p.messages)
+	p.rankScores = slices.Grow(p.rankScores[:0], len(found.Hits))[:len(found.Hits)]
 	p.hits = p.hits[:0]
 	omitsText := p.request.PrefersLabels && !p.request.IncludeValues
 	for i, hit := range found.Hits {
@@ -279,6 +291,10 @@ func (p *pendingSearch) finish(found vector.Result, keepsBodiesInEngine bool) {
 			hit.Payload = removeText(hit.Payload)
 		}
 		p.messages[i] = genpinv1.SearchHit{Id: hit.ID, Score: hit.Score, WrittenGeneration: hit.Created, Value: hit.Payload}
+		if hit.RankScore != hit.Score {
+			p.rankScores[i] = hit.RankScore
+			p.messages[i].RankScore = &p.rankScores[i]
+		}
 		p.hits = append(p.hits, &p.messages[i])
 	}
 	result.Hits = p.hits

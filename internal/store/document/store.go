@@ -9,6 +9,7 @@
 //     and the mark of an invalid one, are held by the inner engine alone, so no search of it can return them.
 //   - The inner engine holds every other row as it is. The index of a named vector is derived from those rows
 //     (named_vector.go). The rows of an owner are in no index.
+//   - The rows of the index key say how the searches of each generation rank (manifest.go).
 //   - The vector.Shard's floor passes neither the inner engine's nor that of an open export.
 package document
 
@@ -47,6 +48,9 @@ type Store struct {
 	documentCounts [documentKindCount]countHistory
 	// ownMarkCount is the number of own documents whose newest version is a mark.
 	ownMarkCount atomic.Int64
+	// manifests has the readable versions of the index manifest, ascending. The slice is immutable, and replaced under mutex.
+	manifests           atomic.Pointer[[]*manifestVersion]
+	lastWriteGeneration atomic.Uint64
 
 	// mutex guards the following fields and orders the changes of the floor of rows.
 	mutex     sync.Mutex
@@ -142,6 +146,12 @@ func (s *Store) paceBackfill(generation uint64, mutation *mvcc.Mutation) {
 
 // Apply implements mvcc.Engine.
 func (s *Store) Apply(generation uint64, mutation mvcc.Mutation) (bool, error) {
+	if storewire.IsIndexKey(mutation.Key) {
+		return s.applyIndexRow(generation, mutation)
+	}
+	if !storewire.IsOwnerKey(mutation.Key) {
+		s.lastWriteGeneration.Store(generation)
+	}
 	if mutation.Backfill {
 		s.paceBackfill(generation, &mutation)
 	}
@@ -245,6 +255,7 @@ func (s *Store) raiseFloor(floor uint64) {
 	for kind := range s.documentCounts {
 		s.documentCounts[kind].raiseFloor(floor)
 	}
+	s.collectManifestsLocked(floor)
 	s.collectNamedVectorsLocked(floor)
 	for open := range s.exporters {
 		floor = min(floor, open.floor)
@@ -341,8 +352,10 @@ func (s *Store) GetStatistics() mvcc.Statistics {
 	return statistics
 }
 
-// PrepareSearches waits until searches have their usual cost after a bulk load, for at most maxPreparationDelay.
+// PrepareSearches waits, after a bulk load, until every readable generation can be searched. It then waits until
+// searches have their usual cost, for at most maxPreparationDelay.
 func (s *Store) PrepareSearches(ctx context.Context) {
+	s.waitForBuilds(ctx)
 	ctx, cancel := context.WithTimeout(ctx, maxPreparationDelay)
 	defer cancel()
 	if rows := s.rows.Load(); rows != nil {
@@ -368,6 +381,7 @@ func (s *Store) checkReadable(generation uint64) error {
 func (s *Store) Close() error {
 	s.mutex.Lock()
 	wasClosed := s.isClosed.Swap(true)
+	s.releaseManifestsLocked(len(s.listManifestVersions()))
 	s.mutex.Unlock()
 	if rows := s.rows.Load(); rows != nil && !wasClosed {
 		s.index.closeRows(rows)

@@ -3,6 +3,7 @@ package document
 import (
 	"bytes"
 	"math"
+	"slices"
 
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/storewire"
@@ -55,7 +56,7 @@ func (e *exporter) Next(buffer []byte, targetBytes int) ([]byte, bool, error) {
 	for limit := len(buffer) + max(targetBytes, 1); len(e.pending) > 0 && len(buffer) < limit; e.pending = e.pending[1:] {
 		version := e.pending[0]
 		vectorName := storewire.GetVectorName(version.Subkey)
-		isVectorDropped := e.isDropped(vectorName)
+		isVectorDropped := e.isDropped(vectorName) && !storewire.IsIndexKey(version.Key)
 		isDocument := len(vectorName) == 0
 		if isVectorDropped && !isDocument {
 			continue
@@ -104,6 +105,8 @@ type importState struct {
 	// documents has the valid versions of the shared document of key, which precede its named vectors. It is empty if the
 	// schema has no named vector.
 	documents []importedDocument
+	// manifests has the versions of the index manifest, newest first.
+	manifests []*manifestVersion
 }
 
 type importedDocument struct {
@@ -135,6 +138,8 @@ func (s *Store) Import(chunk []byte) error {
 		visible := state.advance(&version)
 		switch {
 		case version.Delete:
+		case storewire.IsIndexKey(version.Key):
+			err = s.importIndexRow(&version)
 		case isSharedDocument(version.Key, version.Subkey):
 			err = s.importSharedDocument(&version.Mutation, visible)
 		default:
@@ -192,10 +197,15 @@ func (s *Store) FinishImport(floor, backfillBegin uint64) error {
 	for _, named := range *s.namedVectors.Load() {
 		named.rowCounts.finishImport()
 	}
+	manifests := s.importState.manifests
 	s.importState = importState{}
 	err := s.Engine.FinishImport(floor, backfillBegin)
-	if err == nil {
-		s.raiseFloor(floor)
+	if err != nil {
+		return err
 	}
-	return err
+	s.raiseFloor(floor)
+	for _, version := range slices.Backward(manifests) {
+		s.addManifestVersion(version)
+	}
+	return nil
 }

@@ -168,6 +168,10 @@ func Run(ctx context.Context, n *node.Node, storage Storage) (err error) {
 	genpinv1.RegisterCheckpointServiceServer(n.GRPC, &transferService{host: h})
 
 	group, groupContext := errgroup.WithContext(ctx)
+	if maintainer, isMaintainer := storage.(Maintainer); isMaintainer {
+		run := maintainer.StartMaintenance(h.listShards)
+		group.Go(func() error { return run(groupContext) })
+	}
 	for _, held := range h.shards.Load().held {
 		h.startShard(groupContext, group, held)
 	}
@@ -179,6 +183,14 @@ func Run(ctx context.Context, n *node.Node, storage Storage) (err error) {
 		return err
 	}
 	return nil
+}
+
+// listShards returns the shards that the host holds, ascending.
+func (h *Host) listShards() (shards []*shard.Shard) {
+	for _, held := range h.shards.Load().held {
+		shards = append(shards, held.Shard)
+	}
+	return shards
 }
 
 func (h *Host) openInitialShards() error {

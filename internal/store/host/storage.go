@@ -4,6 +4,7 @@ import (
 	"context"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -22,6 +23,12 @@ type Storage interface {
 	Search(ctx context.Context, searches []Search)
 	// IsQuick reports whether lookups and the given searches take about a millisecond at most, and never block.
 	IsQuick(searches []*genpinv1.SearchQuery) bool
+}
+
+// Maintainer is a Storage with a background task that depends on the state of the host's shards.
+type Maintainer interface {
+	// StartMaintenance is called before the host serves, so it may register services. The host runs the result until ctx ends.
+	StartMaintenance(listShards func() []*shard.Shard) (run func(ctx context.Context) error)
 }
 
 // Search asks for the top k documents of several shards together.

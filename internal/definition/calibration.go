@@ -1,0 +1,140 @@
+package definition
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	// QuerySampleSize is the most queries of one class that a calibration uses.
+	QuerySampleSize = 512
+	// A class with fewer than minClassQueryCount queries is not measured.
+	minClassQueryCount = 32
+	// An effort suffices if the mean recall exceeds the target by this many standard errors.
+	standardErrorCount = 2
+	// Searches of a kind that was not measured get the effort at which the measured ones miss this share of what the
+	// target permits. Filters, and queries that are unlike the documents, miss up to three times as much.
+	cautiousMissShare = 1.0 / 3
+)
+
+// Curve is the recall of one query at each effort from 0. At a higher effort it is at least the last element.
+type Curve []float64
+
+// getRecall is a lower bound beyond the end of the curve. At maxEffort a search is exact.
+func (c Curve) getRecall(effort, maxEffort int) float64 {
+	if effort >= maxEffort {
+		return 1
+	}
+	return c[min(effort, len(c)-1)]
+}
+
+// IsMeasuredFarEnough reports whether the means of curves, none of which is empty, have reached every recall that
+// Calibrate can ask of them for targetRecall.
+func IsMeasuredFarEnough(curves []Curve, targetRecall float64) bool {
+	var missSum float64
+	for _, curve := range curves {
+		missSum += 1 - curve[len(curve)-1]
+	}
+	return missSum <= float64(len(curves))*(1-targetRecall)*cautiousMissShare/4
+}
+
+// ClassifyFilter returns the class of a search whose filters match the share selectivity of the documents.
+func ClassifyFilter(selectivity float64) genpinv1.QueryClass {
+	switch {
+	case selectivity >= 0.1:
+		return genpinv1.QueryClass_QUERY_CLASS_BROAD_FILTER
+	case selectivity >= 0.01:
+		return genpinv1.QueryClass_QUERY_CLASS_MEDIUM_FILTER
+	}
+	return genpinv1.QueryClass_QUERY_CLASS_NARROW_FILTER
+}
+
+func isFiltered(class genpinv1.QueryClass) bool {
+	return class >= genpinv1.QueryClass_QUERY_CLASS_BROAD_FILTER
+}
+
+// Calibrate returns the lowest efforts at which every class of curves reaches targetRecall, with their measurements.
+// previous is the last calibration of the same definition, or nil. Without enough stored queries the efforts are
+// maxEffort.
+func Calibrate(
+	curves map[genpinv1.QueryClass][]Curve, targetRecall float64, maxEffort int, previous *genpinv1.Calibration,
+) *genpinv1.Calibration {
+	curves = maps.Clone(curves)
+	maps.DeleteFunc(curves, func(_ genpinv1.QueryClass, class []Curve) bool { return len(class) < minClassQueryCount })
+	cautiousRecall := 1 - (1-targetRecall)*cautiousMissShare
+	stored := curves[genpinv1.QueryClass_QUERY_CLASS_STORED]
+	storedEffort := findEffort(stored, targetRecall, maxEffort)
+	filteredEffort := findEffort(stored, cautiousRecall, maxEffort)
+	effort := filteredEffort
+	if unfiltered := curves[genpinv1.QueryClass_QUERY_CLASS_UNFILTERED]; unfiltered != nil {
+		effort = max(storedEffort, findEffort(unfiltered, targetRecall, maxEffort))
+		filteredEffort = max(filteredEffort, findEffort(unfiltered, cautiousRecall, maxEffort))
+	}
+	for class := range curves {
+		if isFiltered(class) {
+			filteredEffort = max(filteredEffort, findEffort(curves[class], targetRecall, maxEffort))
+		}
+	}
+	calibration := &genpinv1.Calibration{
+		TargetRecall: targetRecall, Effort: uint32(effort), FilteredEffort: uint32(filteredEffort),
+		FirstStoredEffort: uint32(storedEffort), StoredEffort: uint32(storedEffort),
+	}
+	if previous.GetTargetRecall() == targetRecall {
+		calibration.FirstStoredEffort = previous.FirstStoredEffort
+	}
+	for _, class := range slices.Sorted(maps.Keys(curves)) {
+		recalls := listRecalls(curves[class], GetEffort(calibration, isFiltered(class)), maxEffort)
+		slices.Sort(recalls)
+		measurement := &genpinv1.RecallMeasurement{
+			QueryClass: class, QueryCount: uint32(len(recalls)), Recall: computeMean(recalls), RecallP05: recalls[len(recalls)/20],
+		}
+		if previous != nil {
+			measurement.PreviousRecall = computeMean(listRecalls(curves[class], GetEffort(previous, isFiltered(class)), maxEffort))
+		}
+		calibration.Measurements = append(calibration.Measurements, measurement)
+	}
+	return calibration
+}
+
+// GetEffort returns the effort of a search.
+func GetEffort(calibration *genpinv1.Calibration, hasFilter bool) int {
+	if hasFilter {
+		return int(calibration.GetFilteredEffort())
+	}
+	return int(calibration.GetEffort())
+}
+
+// findEffort returns the lowest effort at which the mean of curves is reliably at least targetRecall.
+func findEffort(curves []Curve, targetRecall float64, maxEffort int) int {
+	for effort := 0; effort < maxEffort && len(curves) > 0; effort++ {
+		recalls := listRecalls(curves, effort, maxEffort)
+		mean := computeMean(recalls)
+		var squareSum float64
+		for _, recall := range recalls {
+			squareSum += (recall - mean) * (recall - mean)
+		}
+		if standardError := math.Sqrt(squareSum) / float64(len(recalls)); mean-standardErrorCount*standardError >= targetRecall {
+			return effort
+		}
+	}
+	return maxEffort
+}
+
+func listRecalls(curves []Curve, effort, maxEffort int) []float64 {
+	recalls := make([]float64, len(curves))
+	for index, curve := range curves {
+		recalls[index] = curve.getRecall(effort, maxEffort)
+	}
+	return recalls
+}
+
+func computeMean(values []float64) float64 {
+	var sum float64
+	for _, value := range values {
+		sum += value
+	}
+	return sum / float64(len(values))
+}

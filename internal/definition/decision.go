@@ -1,0 +1,158 @@
+package definition
+
+import (
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	// MinRowCount is the size from which an index gets a definition. It keeps that down to half as many rows.
+	MinRowCount = 1000
+
+	// A periodic calibration follows the last one after at least MinCalibrationInterval. It and a repeated training also
+	// wait for restFactor times the duration of their predecessor, which bounds their share of the CPU.
+	MinCalibrationInterval = 30 * time.Second
+	restFactor             = 20
+	// A calibration is due at once if the row count has changed by this factor.
+	recalibrationGrowth = 1.2
+
+	// A definition is replaced once this share of the rows is newer than it, or of its rows is gone.
+	maxChangedRowShare = 0.5
+	// It is also replaced once stored vectors need this much more effort than at first, which doubles their work.
+	maxEffortRise = 7
+)
+
+// Action is what a Step does.
+type Action int
+
+// The actions. The package comment describes them.
+const (
+	ActionNone Action = iota
+	ActionTrain
+	// ActionCalibrateStaged changes no row. Its result is IndexObservation.StagedCalibration.
+	ActionCalibrateStaged
+	ActionActivate
+	ActionRecalibrate
+	ActionRemove
+	// ActionDelete is for the first unused definition.
+	ActionDelete
+)
+
+// Step is the next thing that the controller does.
+type Step struct {
+	Action Action
+	Key    Key
+}
+
+// Observation is all that Decide depends on.
+type Observation struct {
+	// Manifest is the newest one. It may be nil.
+	Manifest *genpinv1.IndexManifest
+	// Indexes has one element for each requirement of the schema.
+	Indexes []IndexObservation
+	// IsMoving is set while document shards move. A host that is receiving one may not have built a staged definition
+	// when the previous holder is released.
+	IsMoving bool
+}
+
+// IndexObservation is the state of the cluster, and the controller's memory, for one requirement.
+type IndexObservation struct {
+	Requirement
+	RowCount uint64
+	// LastWriteGeneration is the newest generation that has changed a document.
+	LastWriteGeneration uint64
+	// UnfilteredQueryCount and FilteredQueryCount are the sampled searches that no calibration has taken yet.
+	UnfilteredQueryCount, FilteredQueryCount int
+	// IsStagedBuilt is set if every shard has an in-sync replica, and each of those has built the staged definition.
+	IsStagedBuilt bool
+	// StagedCalibration is nil unless this controller has calibrated the staged definition.
+	StagedCalibration *genpinv1.Calibration
+	// LastCalibration and LastTraining are those of this controller. Before the first, Age counts from its start.
+	LastCalibration, LastTraining PastStep
+}
+
+// PastStep describes a step that has ended.
+type PastStep struct{ Age, Duration time.Duration }
+
+func (p PastStep) hasRested() bool { return p.Age >= restFactor*p.Duration }
+
+// Decide returns the next step. An index whose recall may be too low precedes every training.
+func Decide(observation Observation) Step {
+	for _, entry := range observation.Manifest.GetEntries() {
+		isKept := func(index IndexObservation) bool {
+			return index.Key == GetKey(entry) && index.RowCount >= MinRowCount/2
+		}
+		if !slices.ContainsFunc(observation.Indexes, isKept) {
+			return Step{ActionRemove, GetKey(entry)}
+		}
+	}
+	if len(observation.Manifest.GetUnused()) > 0 {
+		return Step{Action: ActionDelete}
+	}
+	var training Step
+	for _, index := range observation.Indexes {
+		switch action := index.decide(FindEntry(observation.Manifest, index.Key), observation.IsMoving); action {
+		case ActionNone:
+		case ActionTrain:
+			training = Step{action, index.Key}
+		default:
+			return Step{action, index.Key}
+		}
+	}
+	return training
+}
+
+// decide returns the action for one index. entry is nil if the manifest lacks it.
+func (o IndexObservation) decide(entry *genpinv1.IndexEntry, isMoving bool) Action {
+	canActivate := entry.GetStaged() != nil && o.IsStagedBuilt && !isMoving
+	switch {
+	case canActivate && (o.StagedCalibration == nil || o.StagedCalibration.TargetRecall != o.TargetRecall):
+		return ActionCalibrateStaged
+	case canActivate:
+		return ActionActivate
+	case entry.GetActive() != nil && o.isCalibrationUrgent(entry.Calibration):
+		return ActionRecalibrate
+	case entry == nil && o.RowCount >= MinRowCount:
+		return ActionTrain
+	case entry.GetActive() == nil:
+		return ActionNone
+	case entry.Staged == nil && isOutdated(entry) && o.LastTraining.hasRested():
+		return ActionTrain
+	case o.isCalibrationDue(entry.Calibration):
+		return ActionRecalibrate
+	}
+	return ActionNone
+}
+
+// isCalibrationUrgent reports whether calibration was made for another target, corpus size or kind of searches.
+func (o IndexObservation) isCalibrationUrgent(calibration *genpinv1.Calibration) bool {
+	growth := float64(o.RowCount) / float64(calibration.RowCount)
+	hasUnfiltered := slices.ContainsFunc(calibration.Measurements, func(measurement *genpinv1.RecallMeasurement) bool {
+		return measurement.QueryClass == genpinv1.QueryClass_QUERY_CLASS_UNFILTERED
+	})
+	hasFiltered := slices.ContainsFunc(calibration.Measurements, func(measurement *genpinv1.RecallMeasurement) bool {
+		return isFiltered(measurement.QueryClass)
+	})
+	hasFirstUnfiltered := !hasUnfiltered && o.UnfilteredQueryCount >= QuerySampleSize
+	hasFirstFiltered := !hasFiltered && o.FilteredQueryCount >= QuerySampleSize
+	// Searches that match no document give no measurement, so they must not make this true again at once.
+	hasFirstQueries := (hasFirstUnfiltered || hasFirstFiltered) && o.LastCalibration.Age >= o.LastCalibration.Duration &&
+		o.LastCalibration.Age >= MinCalibrationInterval/10
+	return calibration.TargetRecall != o.TargetRecall || max(growth, 1/growth) >= recalibrationGrowth || hasFirstQueries
+}
+
+// isCalibrationDue is false for an idle cluster, which so writes nothing.
+func (o IndexObservation) isCalibrationDue(calibration *genpinv1.Calibration) bool {
+	hasChanged := o.LastWriteGeneration > calibration.Generation || o.UnfilteredQueryCount+o.FilteredQueryCount > 0
+	return hasChanged && o.LastCalibration.Age >= MinCalibrationInterval && o.LastCalibration.hasRested()
+}
+
+// isOutdated reports whether the last calibration has found that the active definition no longer fits the rows.
+func isOutdated(entry *genpinv1.IndexEntry) bool {
+	calibration := entry.Calibration
+	hasShrunk := float64(calibration.RowCount) <= (1-maxChangedRowShare)*float64(entry.Active.RowCount)
+	hasDrifted := calibration.StoredEffort >= calibration.FirstStoredEffort+maxEffortRise
+	return calibration.NewRowShare >= maxChangedRowShare || hasShrunk || hasDrifted
+}

@@ -1,0 +1,136 @@
+package document
+
+import (
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/protobuf/proto"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/definition"
+	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/vector"
+)
+
+// maxSampledQueryBytes bounds the memory of a queryReservoir. It leaves out searches with thousands of filter values.
+const maxSampledQueryBytes = 24 << 10
+
+// queryReservoir is a uniform sample of the searches since the last takeQueries.
+type queryReservoir struct {
+	offeredCount atomic.Uint64
+
+	mutex sync.Mutex
+	// queries are encoded.
+	queries [][]byte
+}
+
+// offerQuery retains no memory of request. Most calls of a busy host take no lock.
+func (r *queryReservoir) offerQuery(request *genpinv1.SearchQuery) {
+	index := rand.Uint64N(r.offeredCount.Add(1))
+	if index >= definition.QuerySampleSize || request.SizeVT() > maxSampledQueryBytes {
+		return
+	}
+	encoded, _ := request.MarshalVT() // It cannot fail for this message.
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if len(r.queries) < definition.QuerySampleSize {
+		r.queries = append(r.queries, encoded)
+	} else {
+		r.queries[index] = encoded
+	}
+}
+
+func (r *queryReservoir) countQueries() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return len(r.queries)
+}
+
+// takeQueries appends the sample to queries, and begins a new one.
+func (r *queryReservoir) takeQueries(queries []*genpinv1.SearchQuery) []*genpinv1.SearchQuery {
+	r.mutex.Lock()
+	sample := r.queries
+	r.queries = nil
+	r.offeredCount.Store(0)
+	r.mutex.Unlock()
+	for _, encoded := range sample {
+		if query := new(genpinv1.SearchQuery); proto.Unmarshal(encoded, query) == nil {
+			queries = append(queries, query)
+		}
+	}
+	return queries
+}
+
+// querySamples has the recent searches of one vectorSpace.
+type querySamples struct {
+	// isEnabled is set while the newest schema has a recall for the vector.
+	isEnabled            atomic.Bool
+	unfiltered, filtered queryReservoir
+}
+
+// offerQuery takes a request that has been answered, and so is valid.
+func (s *querySamples) offerQuery(request *genpinv1.SearchQuery) {
+	switch {
+	case !s.isEnabled.Load() || request.Exact || request.Trial != nil:
+	case hasFilter(request):
+		s.filtered.offerQuery(request)
+	default:
+		s.unfiltered.offerQuery(request)
+	}
+}
+
+// CountSampledQueries returns the sizes of the samples of the searches of the vector called name.
+func (x *Index) CountSampledQueries(name string) (unfilteredCount, filteredCount int) {
+	space := (*x.newestSpaces.Load())[name]
+	if space == nil {
+		return 0, 0
+	}
+	return space.samples.unfiltered.countQueries(), space.samples.filtered.countQueries()
+}
+
+// TakeSampledQueries returns the sampled searches of the vector called name, and begins new samples.
+func (x *Index) TakeSampledQueries(name string) []*genpinv1.SearchQuery {
+	space := (*x.newestSpaces.Load())[name]
+	if space == nil {
+		return nil
+	}
+	return space.samples.filtered.takeQueries(space.samples.unfiltered.takeQueries(nil))
+}
+
+// CountRows returns the number of shared documents that the newest generation has in the index of the vector called name.
+func (s *Store) CountRows(name string) int {
+	if rows := s.getRows(name); rows != nil {
+		return rows.GetStatistics().LiveRowCount
+	}
+	return 0
+}
+
+// GetLastWriteGeneration returns the last generation that has changed a document or a vector since the store was loaded.
+func (s *Store) GetLastWriteGeneration() uint64 { return s.lastWriteGeneration.Load() }
+
+// SampleRows passes a uniform sample of the newest rows to visit, which may keep them. With request.OnlyLabels it
+// leaves out the rows that generation, a readable one, does not have.
+func (s *Store) SampleRows(request *genpinv1.SampleRowsRequest, generation uint64, visit func(*genpinv1.SampledRow) error) error {
+	rows := s.getRows(request.Name)
+	if rows == nil {
+		return nil
+	}
+	return translateError(rows.SampleRows(int(min(request.Limit, math.MaxInt32)), func(row vector.Row) error {
+		sampled := &genpinv1.SampledRow{Id: row.ID, WrittenGeneration: row.Created, Document: &genpinv1.StoredDocument{}}
+		if !request.OnlyLabels {
+			sampled.Document.Vector = row.Vector
+			return visit(sampled)
+		}
+		body, bodyGeneration, err := s.getBody(row.ID, max(generation, s.floor.Load()), nil)
+		if err != nil || bodyGeneration == 0 || storewire.IsMark(body) {
+			return err
+		}
+		withoutText, _ := storewire.SplitDocument(body)
+		if err := sampled.Document.UnmarshalVT(withoutText); err != nil {
+			return err
+		}
+		return visit(sampled)
+	}))
+}

@@ -1,0 +1,158 @@
+package indexer
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/definition"
+	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/predicate"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/vector"
+)
+
+const (
+	// storedQueryCount stored vectors are queries of each calibration, and show which share of the rows is new.
+	storedQueryCount = 256
+	// labelSampleSize documents give the selectivity of a filter. 1% of them is 20.
+	labelSampleSize = 2048
+)
+
+func trainVectorDefinition(ctx context.Context, input stepInput) ([]byte, error) {
+	options, err := vector.NewOptions(schema.NewIndex(input.schema).FindVector(input.key.Name))
+	if err != nil {
+		return nil, err
+	}
+	trainer, err := vector.NewTrainer(options, int(input.index.RowCount))
+	if err != nil {
+		return nil, err
+	}
+	request := &genpinv1.SampleRowsRequest{Kind: input.key.Kind, Name: input.key.Name, Limit: uint32(trainer.GetSampleSize())}
+	err = input.topology.sampleRows(ctx, request, func(row *genpinv1.SampledRow) error {
+		return trainer.AddVector(row.Document.GetVector())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return trainer.TrainDefinition(ctx)
+}
+
+// calibrate measures the recall of a definition of the manifest. previous is its last calibration, or nil.
+func (c *controller) calibrate(
+	ctx context.Context, input stepInput, reference *genpinv1.DefinitionReference, previous *genpinv1.Calibration,
+) (_ *genpinv1.Calibration, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("measure the recall: %w", err)
+		}
+	}()
+	startTime := time.Now()
+	memory := c.getMemory(input.key)
+	if err := memory.addSampledQueries(ctx, input); err != nil {
+		return nil, err
+	}
+	probesByClass := map[genpinv1.QueryClass][]probe{}
+	for class, queries := range memory.queries {
+		for _, query := range queries {
+			probesByClass[class] = append(probesByClass[class], probe{query: query})
+		}
+	}
+	stored, newRowShare, err := sampleStoredProbes(ctx, input, reference.TrainedGeneration)
+	if err != nil {
+		return nil, err
+	}
+	probesByClass[genpinv1.QueryClass_QUERY_CLASS_STORED] = stored
+	curves := map[genpinv1.QueryClass][]definition.Curve{}
+	for _, class := range slices.Sorted(maps.Keys(probesByClass)) {
+		curves[class], err = measureCurves(ctx, c.node, probesByClass[class], reference.Id, input.index.TargetRecall)
+		if err != nil {
+			return nil, err
+		}
+	}
+	calibration := definition.Calibrate(curves, input.index.TargetRecall, vector.MaxEffort, previous)
+	calibration.Generation = input.topology.publishedGeneration
+	calibration.RowCount = input.index.RowCount
+	calibration.NewRowShare = newRowShare
+	memory.lastCalibration = endTimedStep(startTime)
+	c.node.Logger.Info("calibrated an index", "name", input.key.Name, "calibration", calibration.String(), "elapsed", time.Since(startTime))
+	return calibration, nil
+}
+
+// sampleStoredProbes also returns the share of the sampled rows that was written after trainedGeneration.
+func sampleStoredProbes(ctx context.Context, input stepInput, trainedGeneration uint64) (probes []probe, newRowShare float64, err error) {
+	newRowCount := 0
+	request := &genpinv1.SampleRowsRequest{Kind: input.key.Kind, Name: input.key.Name, Limit: storedQueryCount}
+	err = input.topology.sampleRows(ctx, request, func(row *genpinv1.SampledRow) error {
+		query := &genpinv1.SearchQuery{Vector: row.Document.GetVector(), VectorName: input.key.Name, K: limits.DefaultK + 1}
+		probes = append(probes, probe{query: query, excludedID: row.Id})
+		if row.WrittenGeneration > trainedGeneration {
+			newRowCount++
+		}
+		return nil
+	})
+	return probes, float64(newRowCount) / float64(max(len(probes), 1)), err
+}
+
+// addSampledQueries takes the samples of the hosts of shard 0, one of which gets each search. They displace the oldest
+// queries of their classes.
+func (m *indexMemory) addSampledQueries(ctx context.Context, input stepInput) error {
+	var mutex sync.Mutex
+	var queries []*genpinv1.SearchQuery
+	input.topology.callHosts(ctx, callTimeout, func(ctx context.Context, host *peerHost) {
+		if len(host.state.GetIndexes()) == 0 {
+			return
+		}
+		request := &genpinv1.GetIndexStateRequest{TakeQueriesOf: input.key.NewEntry()}
+		// The sample of a host that fails is not needed.
+		state, _ := genpinv1.NewIndexServiceClient(host.connection).GetIndexState(ctx, request)
+		mutex.Lock()
+		defer mutex.Unlock()
+		queries = append(queries, state.GetSampledQueries()...)
+	})
+	rand.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
+	var documents []*genpinv1.StoredDocument
+	for _, query := range queries {
+		class := genpinv1.QueryClass_QUERY_CLASS_UNFILTERED
+		if len(query.Filters) > 0 || query.Predicate != nil {
+			if documents == nil {
+				request := &genpinv1.SampleRowsRequest{Kind: input.key.Kind, Name: input.key.Name, Limit: labelSampleSize, OnlyLabels: true}
+				if err := input.topology.sampleRows(ctx, request, func(row *genpinv1.SampledRow) error {
+					documents = append(documents, row.Document)
+					return nil
+				}); err != nil {
+					return err
+				}
+			}
+			class = definition.ClassifyFilter(estimateSelectivity(query, documents))
+		}
+		// A restriction of the schema may refuse a filter from a walk at a later generation.
+		for _, set := range query.Filters {
+			set.Name = ""
+			set.WalkProperty = ""
+		}
+		retained := m.queries[class]
+		m.queries[class] = append(retained[max(len(retained)+1-definition.QuerySampleSize, 0):], query)
+	}
+	return nil
+}
+
+// estimateSelectivity returns the share of documents that the filters and the predicate of query match.
+func estimateSelectivity(query *genpinv1.SearchQuery, documents []*genpinv1.StoredDocument) float64 {
+	isMatch, err := predicate.CompileSearch(query)
+	if err != nil {
+		return 0
+	}
+	matchCount := 0
+	for _, document := range documents {
+		if isMatch(document) {
+			matchCount++
+		}
+	}
+	return float64(matchCount) / float64(max(len(documents), 1))
+}
