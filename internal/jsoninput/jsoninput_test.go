@@ -20,12 +20,13 @@ import (
 var messageByInput = map[string]proto.Message{
 	`{"features": {"entityId": "a\u00e9\n", "groups": ["x", ""], "packed": true}, "walk": {"page_size": "12"}, "lease_token": null,
 		"documents": {"vector": [1, -0.25, "3e2", 0.123456789012], "k": 2e1, "omit_text": false,
-		"filters": [{"name": "n", "from_walk": {}}, {"values": ["v"]}]}, "max_staleness": "0.2s"}`: &genpinv1.GetContextRequest{},
+		"filters": [{"name": "n", "from_walk": {}}, {"values": ["v"]}]}, "max_staleness": "0.2s",
+		"document_cache": {"id": "18446744073709551615"}}`: &genpinv1.GetContextRequest{},
 	`{"stream": "s", "epoch": "18446744073709551615", "first_sequence": 1.0, "source_checkpoint": "_-8", "transactions": [{}, {"events": [
 		{"put_node": {"id": "1", "properties": {"": null, "a\"": [1.5, [], {}, {"b": true}], "c": "\ud83d\ude00", "d": -0}}},
 		{"put_features": {"values": {"a": 0.10000000000000001, "b": null, "c": "7"}, "packed_row": "/+8="}, "put_edge": null},
 		{"put_document": {"vector": [], "labels": ["a=b"]}}, {"delete_node": {}}]}]}`: &genpinv1.AppendRequest{},
-	`{"feature_groups": [{"columns": [{"type": "COLUMN_TYPE_BOOL"}, {"type": 2}]}], "documents": {}}`: &genpinv1.Schema{},
+	`{"feature_groups": [{"columns": [{"type": "COLUMN_TYPE_BOOL"}, {"type": 2}]}], "documents": {"recall": 0.95}}`: &genpinv1.Schema{},
 }
 
 func TestResultIsThatOfProtojson(t *testing.T) {

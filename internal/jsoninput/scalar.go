@@ -36,6 +36,15 @@ func (c *converter) convertScalar(field *fieldFormat) error {
 		integer, err = c.readUnsigned(32)
 	case protoreflect.Uint64Kind:
 		integer, err = c.readUnsigned(64)
+	case protoreflect.Fixed64Kind:
+		integer, err = c.readUnsigned(64)
+		c.appendFixed64(field.number, integer)
+		return err
+	case protoreflect.DoubleKind:
+		_, decimal, err := c.readDecimal()
+		number, _ := decimal.ToFloat(64)
+		c.appendFixed64(field.number, math.Float64bits(number))
+		return err
 	case protoreflect.EnumKind:
 		integer, err = c.readEnum(field.descriptor.Enum())
 	default:
@@ -46,6 +55,10 @@ func (c *converter) convertScalar(field *fieldFormat) error {
 	}
 	c.output = protowire.AppendVarint(protowire.AppendTag(c.output, field.number, protowire.VarintType), integer)
 	return nil
+}
+
+func (c *converter) appendFixed64(number protowire.Number, value uint64) {
+	c.output = protowire.AppendFixed64(protowire.AppendTag(c.output, number, protowire.Fixed64Type), value)
 }
 
 func (c *converter) convertLengthDelimited(field *fieldFormat, read func(*fieldFormat) ([]byte, error)) error {
