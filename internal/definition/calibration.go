@@ -18,6 +18,8 @@ const (
 	// Searches of a kind that was not measured get the effort at which the measured ones miss this share of what the
 	// target permits. Filters, and queries that are unlike the documents, miss up to three times as much.
 	cautiousMissShare = 1.0 / 3
+	// At most this share of the sampled searches may be below getTailRecall, so that the 5th percentile of all is not.
+	maxTailShare = 0.03
 )
 
 // Curve is the recall of one query at each effort from 0. At a higher effort it is at least the last element.
@@ -70,16 +72,16 @@ func Calibrate(
 	filteredEffort := findEffort(stored, cautiousRecall, maxEffort)
 	effort := filteredEffort
 	if unfiltered := curves[genpinv1.QueryClass_QUERY_CLASS_UNFILTERED]; unfiltered != nil {
-		effort = max(storedEffort, findEffort(unfiltered, targetRecall, maxEffort))
+		effort = max(storedEffort, findSampledEffort(unfiltered, targetRecall, maxEffort))
 		filteredEffort = max(filteredEffort, findEffort(unfiltered, cautiousRecall, maxEffort))
 	}
 	for class := range curves {
 		if isFiltered(class) {
-			filteredEffort = max(filteredEffort, findEffort(curves[class], targetRecall, maxEffort))
+			filteredEffort = max(filteredEffort, findSampledEffort(curves[class], targetRecall, maxEffort))
 		}
 	}
 	calibration := &genpinv1.Calibration{
-		TargetRecall: targetRecall, Effort: uint32(effort), FilteredEffort: uint32(filteredEffort),
+		TargetRecall: targetRecall, Effort: uint32(effort), FilteredEffort: uint32(max(effort, filteredEffort)),
 		FirstStoredEffort: uint32(storedEffort), StoredEffort: uint32(storedEffort),
 	}
 	if previous.GetTargetRecall() == targetRecall {
@@ -121,6 +123,25 @@ func findEffort(curves []Curve, targetRecall float64, maxEffort int) int {
 		}
 	}
 	return maxEffort
+}
+
+// findSampledEffort is findEffort that also bounds the share of the worst queries.
+func findSampledEffort(curves []Curve, targetRecall float64, maxEffort int) int {
+	effort := findEffort(curves, targetRecall, maxEffort)
+	for ; effort < maxEffort; effort++ {
+		recalls := listRecalls(curves, effort, maxEffort)
+		slices.Sort(recalls)
+		if recalls[int(maxTailShare*float64(len(recalls)))] >= getTailRecall(targetRecall) {
+			break
+		}
+	}
+	return effort
+}
+
+// getTailRecall is 0.85 for a target of 0.95. It permits a query to miss two of 20 hits at any target.
+func getTailRecall(targetRecall float64) float64 {
+	const roundingError = 1e-9
+	return min(1-3*(1-targetRecall), 0.9) - roundingError
 }
 
 func listRecalls(curves []Curve, effort, maxEffort int) []float64 {

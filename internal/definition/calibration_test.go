@@ -1,0 +1,63 @@
+package definition
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	testMaxEffort = 64
+	stored        = genpinv1.QueryClass_QUERY_CLASS_STORED
+	unfiltered    = genpinv1.QueryClass_QUERY_CLASS_UNFILTERED
+	narrow        = genpinv1.QueryClass_QUERY_CLASS_NARROW_FILTER
+)
+
+// buildCurves returns count curves that have recall 0.5 below effort, 0.96 from there, and 1 from effort+5.
+func buildCurves(count, effort int) []Curve {
+	curve := slices.Concat(slices.Repeat(Curve{0.5}, effort), slices.Repeat(Curve{0.96}, 5), Curve{1})
+	return slices.Repeat([]Curve{curve}, count)
+}
+
+func TestCalibrationGivesEveryClassTheTarget(t *testing.T) {
+	type classes = map[genpinv1.QueryClass][]Curve
+	for name, test := range map[string]struct {
+		curves                 classes
+		effort, filteredEffort uint32
+	}{
+		"nothing is measured":    {classes{}, testMaxEffort, testMaxEffort},
+		"no search was sampled":  {classes{stored: buildCurves(100, 10)}, 15, 15},
+		"too few were sampled":   {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(5, 1)}, 15, 15},
+		"searches are easier":    {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(100, 1)}, 10, 15},
+		"searches are harder":    {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(100, 20)}, 20, 25},
+		"a filter is far harder": {classes{stored: buildCurves(100, 10), narrow: buildCurves(40, 30)}, 15, 30},
+		// The mean is 0.98 at effort 10, but one search in 16 finds too little.
+		"the worst searches are harder": {classes{
+			stored:     buildCurves(100, 1),
+			unfiltered: slices.Concat(slices.Repeat([]Curve{{1}}, 480), slices.Repeat([]Curve{{0.75, 0.75, 0.75, 0.9, 1}}, 32)),
+		}, 3, 6},
+		"the curves end too low": {classes{stored: slices.Repeat([]Curve{{0.5, 0.9}}, 100)}, testMaxEffort, testMaxEffort},
+	} {
+		calibration := Calibrate(test.curves, 0.95, testMaxEffort, nil)
+		require.Equal(t, test.effort, calibration.Effort, name)
+		require.Equal(t, test.filteredEffort, calibration.FilteredEffort, name)
+		for _, measurement := range calibration.Measurements {
+			require.GreaterOrEqual(t, measurement.Recall, 0.95, name)
+		}
+	}
+}
+
+func TestRecalibrationReportsTheRecallThatItHasRepaired(t *testing.T) {
+	calibrate := func(effort int, previous *genpinv1.Calibration) *genpinv1.Calibration {
+		curves := map[genpinv1.QueryClass][]Curve{stored: buildCurves(100, effort), unfiltered: buildCurves(100, effort)}
+		return Calibrate(curves, 0.95, testMaxEffort, previous)
+	}
+	drifted := calibrate(20, calibrate(10, nil))
+	require.EqualValues(t, 10, drifted.FirstStoredEffort)
+	require.EqualValues(t, 20, drifted.StoredEffort)
+	require.InDelta(t, 0.5, drifted.Measurements[1].PreviousRecall, 1e-9)
+	require.InDelta(t, 0.96, drifted.Measurements[1].Recall, 1e-9)
+}
