@@ -100,7 +100,7 @@ func (f Fitness) findOwnDefect(other Fitness) Defect {
 		return CutLink
 	case f.Links.Slow&^other.Links.Delayed != 0:
 		return SlowLink
-	case f.Reach.SiteCount <= other.Reach.SiteCount && f.Reach.isFartherThan(other.Reach):
+	case f.Reach.SiteCount <= other.Reach.StableSiteCount && f.Reach.isFartherThan(other.Reach):
 		return DistantSite
 	default:
 		return NoDefect

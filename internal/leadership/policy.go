@@ -19,11 +19,11 @@ import (
 )
 
 const (
-	// slowLinkDuration is how long a link must be slow, or a site distant, before that moves the leadership, because a
-	// burst of load looks the same.
+	// slowLinkDuration is how long a link must be slow before it moves the leadership, because a burst of load looks
+	// the same.
 	slowLinkDuration = 3 * time.Second
-	// unreachableSiteDuration exceeds the time by which two members differ in reporting the loss of a site.
-	unreachableSiteDuration = 300 * time.Millisecond
+	// siteDefectDuration exceeds the time by which two members differ in reporting a change of their Reach.
+	siteDefectDuration = 300 * time.Millisecond
 )
 
 // Follower is what a leader knows of another member.
@@ -44,7 +44,8 @@ func (f *Follower) Observe(leaderFitness Fitness, elapsed time.Duration) {
 	current := leaderFitness.FindDefect(f.Fitness)
 	for defect := DistantSite; defect <= Impairment; defect++ {
 		f.defectDurations[defect] += elapsed
-		if defect > current {
+		// A slow or cut link must last longer than a distant site, so it does not count as one.
+		if defect > current || defect == DistantSite && current != DistantSite {
 			f.defectDurations[defect] = 0
 		}
 	}
@@ -53,8 +54,8 @@ func (f *Follower) Observe(leaderFitness Fitness, elapsed time.Duration) {
 // findLastingDefect returns the most severe defect of the leader, relative to f, that has lasted long enough.
 func (f *Follower) findLastingDefect(maxReportAge time.Duration) Defect {
 	minDurations := [...]time.Duration{
-		DistantSite: max(slowLinkDuration, maxReportAge), SlowLink: max(slowLinkDuration, maxReportAge),
-		CutLink: maxReportAge, UnreachableSite: unreachableSiteDuration, Impairment: 0,
+		DistantSite: siteDefectDuration, SlowLink: max(slowLinkDuration, maxReportAge),
+		CutLink: maxReportAge, UnreachableSite: siteDefectDuration, Impairment: 0,
 	}
 	for defect := Impairment; defect > NoDefect; defect-- {
 		if f.defectDurations[defect] > minDurations[defect] {

@@ -47,20 +47,21 @@ func TestSelectLeaderAmongSites(t *testing.T) {
 		preferredID uint64
 		expectedID  uint64
 	}{
-		"nearest site":            {a, []Fitness{b, c}, time.Hour, 0, 1},
-		"farthest site":           {c, []Fitness{b, a}, 4 * time.Second, 0, 3},
-		"briefly farthest site":   {c, []Fitness{b, a}, time.Second, 0, 1},
-		"nearly equal distances":  {newSiteFitness(t, 0, 63, 62), []Fitness{newSiteFitness(t, 60, 0, 60)}, time.Hour, 0, 1},
-		"preferred site":          {a, []Fitness{b, preferredC}, 4 * time.Second, 0, 3},
-		"cut preferred site":      {b, []Fitness{aWithoutC, cutPreferredC}, time.Hour, 0, 1},
-		"cut link":                {aWithoutC, []Fitness{cWithoutA, b}, 400 * time.Millisecond, 0, 3},
-		"one notices a loss late": {aWithoutC, []Fitness{b}, 200 * time.Millisecond, 0, 1},
-		"lost site":               {aWithoutC, []Fitness{bWithoutC}, time.Hour, 0, 1},
-		"one notices a return":    {aWithoutC, []Fitness{bAfterReturn}, time.Second, 0, 1},
-		"cut soon after another":  {aAfterLoss, []Fitness{bAfterReturn}, 400 * time.Millisecond, 0, 2},
-		"slowed site":             {newSiteFitness(t, 0, cut, cut), []Fitness{cWithoutA}, 400 * time.Millisecond, 0, 2},
-		"the role names a member": {a, []Fitness{b, c}, 0, 3, 3},
-		"the role names itself":   {c, []Fitness{a, b}, time.Hour, 1, 1},
+		"nearest site":             {a, []Fitness{b, c}, time.Hour, 0, 1},
+		"farthest site":            {c, []Fitness{b, a}, 4 * time.Second, 0, 3},
+		"briefly farthest site":    {c, []Fitness{b, a}, 200 * time.Millisecond, 0, 1},
+		"nearer site has returned": {c, []Fitness{bAfterReturn}, time.Second, 0, 1},
+		"nearly equal distances":   {newSiteFitness(t, 0, 63, 62), []Fitness{newSiteFitness(t, 60, 0, 60)}, time.Hour, 0, 1},
+		"preferred site":           {a, []Fitness{b, preferredC}, 4 * time.Second, 0, 3},
+		"cut preferred site":       {b, []Fitness{aWithoutC, cutPreferredC}, time.Hour, 0, 1},
+		"cut link":                 {aWithoutC, []Fitness{cWithoutA, b}, 400 * time.Millisecond, 0, 3},
+		"one notices a loss late":  {aWithoutC, []Fitness{b}, 200 * time.Millisecond, 0, 1},
+		"lost site":                {aWithoutC, []Fitness{bWithoutC}, time.Hour, 0, 1},
+		"one notices a return":     {aWithoutC, []Fitness{bAfterReturn}, time.Second, 0, 1},
+		"cut soon after another":   {aAfterLoss, []Fitness{bAfterReturn}, 400 * time.Millisecond, 0, 2},
+		"slowed site":              {newSiteFitness(t, 0, cut, cut), []Fitness{cWithoutA}, 400 * time.Millisecond, 0, 2},
+		"the role names a member":  {a, []Fitness{b, c}, 0, 3, 3},
+		"the role names itself":    {c, []Fitness{a, b}, time.Hour, 1, 1},
 	} {
 		leader := Leader{ID: 1, Fitness: test.leader, PreferredID: test.preferredID, MaxReportAge: maxReportAge}
 		id, _ := SelectLeader(leader, newFollowers(test.leader, test.duration, test.followers...))

@@ -63,7 +63,6 @@ func TestSitesMeetTheirLatencyTargets(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runAtSites(t, simulation.Options{}, test.roundTrips, func(c *simulation.Cluster) {
-				findLeaderSite(c)
 				countInboundBytes := func() (byteCounts []int) {
 					for index, site := range allSites {
 						others := slices.Delete(slices.Clone(allSites), index, index+1)
