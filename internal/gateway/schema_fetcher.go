@@ -31,15 +31,23 @@ func (f *schemaFetcher) applyUpdate(update *genpinv1.PublicationUpdate) {
 	}
 }
 
-// listReplicas returns the routed replicas in random order, then those of the cluster file.
+// listReplicas returns the routed replicas in random order, then those of the cluster file. Those at the gateway's
+// site precede all others.
 func (f *schemaFetcher) listReplicas() []*genpinv1.ReplicaRoute {
 	routes := slices.Clone(f.routes.Load().GetReplicas())
 	rand.Shuffle(len(routes), func(i, j int) { routes[i], routes[j] = routes[j], routes[i] })
 	for _, kind := range cluster.StoreKinds {
 		for _, spec := range f.node.Config.GetStore(kind).Replicas {
-			routes = append(routes, &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address})
+			routes = append(routes, &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address, Site: spec.Site})
 		}
 	}
+	getRank := func(route *genpinv1.ReplicaRoute) int {
+		if route.Site == f.node.Spec.Site {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(routes, func(a, b *genpinv1.ReplicaRoute) int { return getRank(a) - getRank(b) })
 	// A host has a route for each of its shards.
 	isListed := map[string]bool{}
 	return slices.DeleteFunc(routes, func(route *genpinv1.ReplicaRoute) bool {

@@ -52,6 +52,7 @@ type siteLoad struct {
 	cluster      *simulation.Cluster
 	dialer       *node.Dialer
 	maxStaleness time.Duration
+	payloadBytes int
 
 	mutex            sync.Mutex
 	leaseToken       string
@@ -63,10 +64,17 @@ type siteLoad struct {
 
 // recordSiteLoad runs the load at sites for as long as run does, and waits for the last calls.
 func recordSiteLoad(c *simulation.Cluster, maxStaleness time.Duration, sites []string, run func()) *siteLoad {
+	return recordSiteLoadWithPayload(c, maxStaleness, appendPayloadBytes, sites, run)
+}
+
+func recordSiteLoadWithPayload(
+	c *simulation.Cluster, maxStaleness time.Duration, payloadBytes int, sites []string, run func(),
+) *siteLoad {
 	dialer, err := node.NewDialerOn(c.Platform, c.Config)
 	require.NoError(c.T, err)
 	defer dialer.Close()
 	l := &siteLoad{cluster: c, dialer: dialer, maxStaleness: maxStaleness, publications: map[string][]callRecord{}}
+	l.payloadBytes = payloadBytes
 	ctx, cancel := context.WithCancel(c.T.Context())
 	defer cancel()
 	var calls sync.WaitGroup
@@ -120,7 +128,7 @@ func (l *siteLoad) makeCall(target *cluster.Node, kind callKind) (generation uin
 	ctx, cancel := context.WithTimeout(context.Background(), siteCallTimeout)
 	defer cancel()
 	if kind == appendCall {
-		properties := map[string]*structpb.Value{"text": structpb.NewStringValue(strings.Repeat("x", appendPayloadBytes))}
+		properties := map[string]*structpb.Value{"text": structpb.NewStringValue(strings.Repeat("x", l.payloadBytes))}
 		put := &genpinv1.PutNode{Id: target.Site, Type: "site", Properties: &structpb.Struct{Fields: properties}}
 		receipt, err := genpinv1.NewAppendServiceClient(connection).Append(ctx, &genpinv1.AppendRequest{
 			Transactions: []*genpinv1.Transaction{{Events: []*genpinv1.Event{{Change: &genpinv1.Event_PutNode{PutNode: put}}}}},

@@ -63,31 +63,57 @@ func TestSitesMeetTheirLatencyTargets(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runAtSites(t, simulation.Options{}, test.roundTrips, func(c *simulation.Cluster) {
-				countInboundBytes := func() (byteCounts []int) {
-					for index, site := range allSites {
-						others := slices.Delete(slices.Clone(allSites), index, index+1)
-						byteCounts = append(byteCounts, c.CountBytes(others, []string{site}))
-					}
-					return byteCounts
-				}
-				initialBytes := countInboundBytes()
 				since := time.Now().Add(time.Second)
 				load := recordSiteLoad(c, test.maxStaleness, allSites, func() { time.Sleep(8 * time.Second) })
-				logBytes := 0
 				for index, site := range allSites {
 					load.requireReadLatencies(site, since, getNearestRoundTrip(test.roundTrips, index))
-					logBytes += appendPayloadBytes * len(load.listCalls(site, appendCall, time.Time{}))
 				}
 				load.requireVisibility(since, test.maxVisibility)
 				load.requireLinearizableReads()
-				for index, byteCount := range countInboundBytes() {
-					copyCount := float64(byteCount-initialBytes[index]) / float64(logBytes)
-					c.T.Logf("%.2f copies of the log enter %s", copyCount, allSites[index])
-					require.Less(c.T, copyCount, 1.3)
-				}
+				requireOneCopyOfTheLog(c, test.maxStaleness)
 			})
 		})
 	}
+}
+
+// requireOneCopyOfTheLog runs the load with and without payloads, which separates the copies of the log that enter each
+// site from the constant.
+func requireOneCopyOfTheLog(c *simulation.Cluster, maxStaleness time.Duration) {
+	const duration, maxConstantBytesPerSecond = 2 * time.Second, 200_000
+	measureInboundBytes := func(payloadBytes int) (byteCounts [3]int, logBytes int) {
+		countBytes := func(index int) int {
+			return c.CountBytes(slices.Delete(slices.Clone(allSites), index, index+1), allSites[index:index+1])
+		}
+		for index := range allSites {
+			byteCounts[index] = -countBytes(index)
+		}
+		load := recordSiteLoadWithPayload(c, maxStaleness, payloadBytes, allSites, func() { time.Sleep(duration) })
+		for index, site := range allSites {
+			byteCounts[index] += countBytes(index)
+			logBytes += payloadBytes * len(load.listCalls(site, appendCall, time.Time{}))
+		}
+		return byteCounts, logBytes
+	}
+	constantBytes, _ := measureInboundBytes(0)
+	totalBytes, logBytes := measureInboundBytes(appendPayloadBytes)
+	for index, site := range allSites {
+		copyCount := float64(totalBytes[index]-constantBytes[index]) / float64(logBytes)
+		constantRate := float64(constantBytes[index]) / duration.Seconds()
+		c.T.Logf("%.2f copies of the log enter %s, and %.0f other bytes/s", copyCount, site, constantRate)
+		require.Less(c.T, copyCount, 1.1)
+		require.Less(c.T, constantRate, float64(maxConstantBytesPerSecond))
+	}
+}
+
+func TestFirstReadOfASchemaStaysAtItsSite(t *testing.T) {
+	runAtSites(t, simulation.Options{}, simulation.SiteRoundTrips, func(c *simulation.Cluster) {
+		for _, gateway := range c.Config.Gateways {
+			startTime := time.Now()
+			_, err := readAtGateway(c, gateway, time.Second)
+			require.NoError(c.T, err)
+			require.Less(c.T, time.Since(startTime), 6*time.Millisecond, gateway.Name)
+		}
+	})
 }
 
 func TestLeadersMoveToThePreferredSiteUnderLoad(t *testing.T) {

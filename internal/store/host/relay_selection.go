@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/coordinatorpb"
@@ -14,6 +15,9 @@ import (
 // relayProbeTicks replaces probeTicks in a call to a coordinator at the host's site. That forwards the call to a new
 // leader as soon as there is one.
 const relayProbeTicks = 6
+
+// A call to another site checks for a relay after each one to two times minRelayCheckInterval.
+const minRelayCheckInterval = 2 * time.Second
 
 // isRelay reports whether member is at the host's site, and so forwards its reports to a leader at another one.
 func (p *reporter) isRelay(member membership.Member) bool {
@@ -35,7 +39,7 @@ func (p *reporter) returnToRelay(call *progressCall) {
 	if len(relays) == 0 || p.isRelay(call.member) {
 		return
 	}
-	for wait.Sleep(call.ctx, minSelectionInterval+rand.N(minSelectionInterval)) == nil {
+	for wait.Sleep(call.ctx, minRelayCheckInterval+rand.N(minRelayCheckInterval)) == nil {
 		for _, relay := range relays {
 			if p.fetchLeaderName(call.ctx, relay) == call.member.Name {
 				redirect := apierror.New(apierror.NotLeader, "%s forwards the reports of this site", relay.Name)

@@ -146,9 +146,18 @@ func (r *Recorder) newClient() *client {
 		rand.New(rand.NewPCG(r.Header.Seed, ^number))}
 }
 
-// CreateSchema must succeed before Run.
+// CreateSchema must succeed before Run. It lets every gateway that answers confirm the schema's publication, because a
+// max_staleness read at a distant one may otherwise get the generation before, and rightly be refused.
 func (r *Recorder) CreateSchema(ctx context.Context) error {
-	return r.newClient().callUntilSuccess(ctx, history.ExtendSchema, r.buildSchema(0), &genpinv1.Schema{})
+	if err := r.newClient().callUntilSuccess(ctx, history.ExtendSchema, r.buildSchema(0), &genpinv1.Schema{}); err != nil {
+		return err
+	}
+	for _, gateway := range r.gateways {
+		callContext, cancel := context.WithTimeout(ctx, time.Second)
+		_, _ = genpinv1.NewReadServiceClient(gateway).GetSchema(callContext, &genpinv1.GetSchemaRequest{})
+		cancel()
+	}
+	return nil
 }
 
 // Run runs the clients until load ends, and then until their unfinished writes are resolved or ctx ends.
