@@ -30,7 +30,8 @@ learners grant votes; and a sole voter answers `ReadIndex` before it has committ
    A configuration now records its past voters, and recovery also waits for each active member of the view that is not among them. A report with a newer view does not count until that view has arrived.
    If all those disks have old views too, nothing inside the group can tell (1 of 4,500 runs, before the simulation modelled the next step). So a node asks the other role for the views at its start, and the coordinators exchange them before their first read of the head, which every cold start needs.
 5. **A round of reports went stale.** A member that restarted before a demotion kept the reports that named the lost voter. Peers that have reported are now asked again.
-6. **Views of an earlier cluster** with the same id could have higher versions. A view carries the history id.
+6. **A new leader counted silence from its election,** because followers did not hear each other. The random faults of a whole cluster found that a handover then postpones the demotion. Members now poll a peer that they have not heard for half a second.
+7. **Views of an earlier cluster** with the same id could have higher versions. A view carries the history id.
 
 ## The three counterexamples
 
@@ -41,6 +42,9 @@ learners grant votes; and a sole voter answers `ReadIndex` before it has committ
 | Recovery from a majority with the leader | `TestRecoveryWaitsForAnUnheardCandidate` | `TestCounterexampleOfRecoveryFromAMajority` |
 | Omitting a member once its removal is committed | `TestRecoveryWaitsForADemotedMemberUntilTheDemotionIsSettled` | `TestCounterexampleOfAnUnsettledRemoval` |
 | Restarting with the snapshot's commit index | `TestRestartedMemberDoesNotCampaignAmongObsoleteVoters` | `TestCounterexampleOfTheSnapshotsCommitIndex` |
+
+With that check alone, only the third was found: in 10 of 360 runs, and the others in 0 of 360 and more. Their losses need a longer chain of faults than the runs produce. The simulation therefore also compares each recovery's reporters with
+the electorate that all logs together show, which finds them in 36 and 43 of 240 runs. Without a planted bug, 4,500 runs with changing members passed.
 
 The whole-cluster scenarios of the first two show the missing wait, not the loss, which needs single messages to be dropped.
 

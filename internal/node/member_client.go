@@ -114,8 +114,11 @@ func (d *Dialer) ChangeMembers(ctx context.Context, viewIndex int, change member
 	request := &membershippb.ChangeMembersRequest{Add: change.Add.Encode(), Remove: change.Remove, IsGateway: change.IsGateway}
 	for {
 		err := d.callEveryMember(ctx, viewIndex, request)
+		if err == nil {
+			return nil
+		}
 		if isFinalChangeResult(err) {
-			return err
+			return fmt.Errorf("nothing was changed: %w", apierror.FromError(err))
 		}
 		if wait.Sleep(ctx, memberRetryInterval) != nil {
 			return fmt.Errorf("no leader has confirmed the change, which may still take effect; repeating it is safe: %w", err)

@@ -27,10 +27,12 @@ func (c *contacts) addPeer(peer uint64) {
 	delete(c.lastHeardTicks, peer)
 }
 
-// isSilent counts from addPeer if this incarnation has never heard peer.
-func (c *contacts) isSilent(peer uint64) bool {
-	return c.tickCount-max(c.lastHeardTicks[peer], c.addedTicks[peer]) >= c.silenceTicks
+// getSilentTicks counts from addPeer if this incarnation has never heard peer.
+func (c *contacts) getSilentTicks(peer uint64) uint64 {
+	return c.tickCount - max(c.lastHeardTicks[peer], c.addedTicks[peer])
 }
+
+func (c *contacts) isSilent(peer uint64) bool { return c.getSilentTicks(peer) >= c.silenceTicks }
 
 // isHeard is false for a peer that this incarnation has never heard.
 func (c *contacts) isHeard(peer uint64) bool {

@@ -184,6 +184,19 @@ func TestGroupOfFiveSurvivesRestartsAfterOneIsLost(t *testing.T) {
 	}
 }
 
+func TestHandoversDoNotPostponeADemotion(t *testing.T) {
+	runForEachRole(t, func(t *testing.T, s *simulation, a, b, c *simulatedNode) {
+		s.crashNode(c, forever)
+		for _, preferred := range []*simulatedNode{a, b, a} {
+			a.member.election.preferredLeader = preferred.id
+			b.member.election.preferredLeader = preferred.id
+			s.runSteps(demotionSteps / 5)
+			require.Same(t, preferred, s.findLeader())
+		}
+		require.Equal(t, newMemberSet(a.id, b.id), a.member.configuration.voters)
+	})
+}
+
 func TestSecondSilentVoterIsNotDemoted(t *testing.T) {
 	s, nodes := newGroupOfFive()
 	s.crashNode(nodes[3], forever)
@@ -218,6 +231,6 @@ func TestPollOfTheReleasedVersionIsAnsweredWithoutAGuarantee(t *testing.T) {
 	s := newSimulation(1, 3, true)
 	s.runUntilAllApply(5)
 	m := s.nodes[0].member
-	m.receive(message{from: 2, kind: kindPairingRequest, nonce: 7})
-	require.Equal(t, []message{{from: 1, to: 2, kind: kindPairingResponse, nonce: 7, report: report{incarnation: m.incarnation}}}, m.outgoing)
+	m.receive(message{from: 2, kind: kindPollRequest, nonce: 7})
+	require.Equal(t, []message{{from: 1, to: 2, kind: kindPollResponse, nonce: 7, report: report{incarnation: m.incarnation}}}, m.outgoing)
 }

@@ -29,10 +29,9 @@ type electionState struct {
 	leader         uint64
 	lastLeader     uint64
 	lastLeaderTerm uint64
-	// leadershipTick is when this member last became the leader, and firstIndex the entry that began that term.
-	leadershipTick uint64
-	firstIndex     uint64
-	campaignTick   uint64
+	// firstIndex is that of the entry with which this member last began to lead.
+	firstIndex   uint64
+	campaignTick uint64
 	// handoverTerm is that of the latest campaign which a leader has requested.
 	handoverTerm uint64
 
@@ -104,7 +103,6 @@ func (m *member) observeSoftState(state *raft.SoftState) {
 	m.election.leader, m.election.isLeader = state.Lead, state.RaftState == raft.StateLeader
 	m.handover = handoverState{}
 	if m.election.isLeader && !wasLeader {
-		m.election.leadershipTick = m.tickCount
 		m.election.firstIndex = m.log.terms.getLast().index
 	}
 	if state.Lead != raft.None {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,7 +103,7 @@ func (h *Host) ChangeMembers(ctx context.Context, change func(membership.View) (
 	if err != nil {
 		return err
 	}
-	return errors.Join(changeError, h.waitForLinks(ctx, h.getView().GetVersion()))
+	return cmp.Or(changeError, h.waitForLinks(ctx, h.getView().GetVersion()))
 }
 
 // proposeView waits until a configuration may be appended. It returns no proposal if change fails or has no effect.

@@ -21,7 +21,7 @@ const (
 	// retryTicks separates retransmissions of recovery, identity and read requests.
 	retryTicks = 2
 	// pollTicks separates the requests that only show whether a peer runs.
-	pollTicks = 10
+	pollTicks = 20
 
 	maxAppendMessageBytes = 512 << 10
 	maxInflightMessages   = 512
@@ -246,11 +246,11 @@ func (m *member) requestIdentities() {
 	}
 }
 
-// pollPeers keeps the status current while Raft's messages do not. The nonce matches no request for an identity.
+// pollPeers lets followers hear each other, so that a new leader knows for how long a voter has been silent.
 func (m *member) pollPeers() {
 	for _, peer := range m.peerIDs {
-		if m.election.leader == raft.None || m.isConflicting(peer) {
-			m.send(message{to: peer, kind: kindIdentityRequest})
+		if m.contacts.getSilentTicks(peer) >= pollTicks {
+			m.send(message{to: peer, kind: kindPollRequest})
 		}
 	}
 }
@@ -292,11 +292,9 @@ func (m *member) receive(incoming message) {
 		if m.recovery != nil && m.recovery.isChunkExpected(incoming.from, incoming.nonce) {
 			m.storeChunk(incoming)
 		}
-	case kindPairingRequest:
-		// The response releases a member of 1f8b8a7 that ignores the third one. It promises nothing.
-		if m.node != nil && !m.isConflicting(incoming.from) {
-			m.send(message{to: incoming.from, kind: kindPairingResponse, nonce: incoming.nonce})
-		}
+	case kindPollRequest:
+		// The response also releases a member of 1f8b8a7 that ignores the third one. It promises nothing.
+		m.send(message{to: incoming.from, kind: kindPollResponse, nonce: incoming.nonce})
 	}
 	m.processReady()
 }

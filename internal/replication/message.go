@@ -18,8 +18,8 @@ const (
 	kindReportResponse   = replicationpb.ReplicationMessage_KIND_REPORT_RESPONSE
 	kindCopyRequest      = replicationpb.ReplicationMessage_KIND_COPY_REQUEST
 	kindCopyResponse     = replicationpb.ReplicationMessage_KIND_COPY_RESPONSE
-	kindPairingRequest   = replicationpb.ReplicationMessage_KIND_PAIRING_REQUEST
-	kindPairingResponse  = replicationpb.ReplicationMessage_KIND_PAIRING_RESPONSE
+	kindPollRequest      = replicationpb.ReplicationMessage_KIND_POLL_REQUEST
+	kindPollResponse     = replicationpb.ReplicationMessage_KIND_POLL_RESPONSE
 )
 
 const (

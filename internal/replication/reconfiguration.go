@@ -83,16 +83,12 @@ func (m *member) reconfigure() {
 
 func (m *member) getGroupHealth() groupHealth {
 	health := groupHealth{leader: m.id, responsive: newMemberSet(m.id)}
-	hasLedThroughSilence := m.tickCount-m.election.leadershipTick >= m.contacts.silenceTicks
 	pastCommitIndex := max(m.handover.pastCommitIndexes[electionTicks-1], m.election.firstIndex)
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		switch {
 		case id == m.id:
 		case m.contacts.isSilent(id):
-			// Followers do not hear each other.
-			if hasLedThroughSilence {
-				health.silent = health.silent.addMember(id)
-			}
+			health.silent = health.silent.addMember(id)
 		case m.isResponsive(id) && m.peers[id].acceptedIncarnation != 0:
 			health.responsive = health.responsive.addMember(id)
 			if progress.Match >= pastCommitIndex {

@@ -212,6 +212,7 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 		} {
 			_, err := c.RunCommand("member "+commandLine, "")
 			require.ErrorContains(c.T, err, expected)
+			require.NotContains(c.T, err.Error(), "rpc error")
 		}
 		require.Equal(c.T, before, c.RunMemberCommand("list"))
 

@@ -36,9 +36,9 @@ const (
 	// Recovery: asks for the next chunk of the peer's log. A response without `raft` is a refusal.
 	ReplicationMessage_KIND_COPY_REQUEST  ReplicationMessage_Kind = 6
 	ReplicationMessage_KIND_COPY_RESPONSE ReplicationMessage_Kind = 7
-	// Release 1f8b8a7 polls its peers, and may ignore one of them until the other answers.
-	ReplicationMessage_KIND_PAIRING_REQUEST  ReplicationMessage_Kind = 8
-	ReplicationMessage_KIND_PAIRING_RESPONSE ReplicationMessage_Kind = 9
+	// Shows that the peer runs. Release 1f8b8a7 may ignore one of its peers until the other answers a poll.
+	ReplicationMessage_KIND_POLL_REQUEST  ReplicationMessage_Kind = 8
+	ReplicationMessage_KIND_POLL_RESPONSE ReplicationMessage_Kind = 9
 )
 
 // Enum value maps for ReplicationMessage_Kind.
@@ -52,8 +52,8 @@ var (
 		5: "KIND_REPORT_RESPONSE",
 		6: "KIND_COPY_REQUEST",
 		7: "KIND_COPY_RESPONSE",
-		8: "KIND_PAIRING_REQUEST",
-		9: "KIND_PAIRING_RESPONSE",
+		8: "KIND_POLL_REQUEST",
+		9: "KIND_POLL_RESPONSE",
 	}
 	ReplicationMessage_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED":       0,
@@ -64,8 +64,8 @@ var (
 		"KIND_REPORT_RESPONSE":   5,
 		"KIND_COPY_REQUEST":      6,
 		"KIND_COPY_RESPONSE":     7,
-		"KIND_PAIRING_REQUEST":   8,
-		"KIND_PAIRING_RESPONSE":  9,
+		"KIND_POLL_REQUEST":      8,
+		"KIND_POLL_RESPONSE":     9,
 	}
 )
 
@@ -1213,7 +1213,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13ReplicationFragment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\xa1\t\n" +
+	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\x9b\t\n" +
 	"\x12ReplicationMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".genpin.v1.ReplicationMessage.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -1241,7 +1241,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x11stable_site_count\x18\x1f \x01(\rR\x0fstableSiteCount\x12*\n" +
 	"\x11at_preferred_site\x18  \x01(\bR\x0fatPreferredSite\x12\x1f\n" +
 	"\vdistance_us\x18! \x01(\x04R\n" +
-	"distanceUs\"\xf9\x01\n" +
+	"distanceUs\"\xf3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x19\n" +
@@ -1250,9 +1250,9 @@ const file_replication_proto_rawDesc = "" +
 	"\x13KIND_REPORT_REQUEST\x10\x04\x12\x18\n" +
 	"\x14KIND_REPORT_RESPONSE\x10\x05\x12\x15\n" +
 	"\x11KIND_COPY_REQUEST\x10\x06\x12\x16\n" +
-	"\x12KIND_COPY_RESPONSE\x10\a\x12\x18\n" +
-	"\x14KIND_PAIRING_REQUEST\x10\b\x12\x19\n" +
-	"\x15KIND_PAIRING_RESPONSE\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xf7\x01\n" +
+	"\x12KIND_COPY_RESPONSE\x10\a\x12\x15\n" +
+	"\x11KIND_POLL_REQUEST\x10\b\x12\x16\n" +
+	"\x12KIND_POLL_RESPONSE\x10\tJ\x04\b\v\x10\fJ\x04\b\f\x10\r\"\xf7\x01\n" +
 	"\x18ReplicationConfiguration\x12-\n" +
 	"\x02id\x18\x01 \x01(\v2\x1d.genpin.v1.ReplicationEntryIDR\x02id\x12\x16\n" +
 	"\x06voters\x18\x02 \x01(\x04R\x06voters\x12'\n" +
