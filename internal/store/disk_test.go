@@ -215,16 +215,20 @@ func (r *stalledReplica) receiveResponse(t *testing.T) string {
 			results = append(results, string(result.Rows[0].Value))
 		}
 	}
-	return fmt.Sprint(response.Id, []int{}, results)
+	return fmt.Sprint(response.Id, response.PostponedQueries, results)
 }
 
 func TestCacheMissDelaysNoOtherRead(t *testing.T) {
 	r := startStalledReplica(t)
+	mixed := r.buildRequest(1, cachedKey, uncachedKey, cachedKey)
+	mixed.AcceptsParts = true
+	require.NoError(t, r.stream.Send(mixed))
 	require.NoError(t, r.stream.Send(r.buildRequest(2, cachedKey, uncachedKey)))
 	require.NoError(t, r.stream.Send(r.buildRequest(3, cachedKey)))
+	require.Equal(t, "1 [1] [first first]", r.receiveResponse(t))
 	require.Equal(t, "3 [] [first]", r.receiveResponse(t))
 	close(r.resume)
-	require.Equal(t, "2 [] [first second]", r.receiveResponse(t))
+	require.ElementsMatch(t, []string{"1 [] [second]", "2 [] [first second]"}, []string{r.receiveResponse(t), r.receiveResponse(t)})
 }
 
 func TestExcessBatchesAreRefused(t *testing.T) {

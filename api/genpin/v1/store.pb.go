@@ -112,7 +112,9 @@ type StoreReadRequest struct {
 	Lookups  []*Lookup              `protobuf:"bytes,2,rep,name=lookups,proto3" json:"lookups,omitempty"`
 	Searches []*SearchQuery         `protobuf:"bytes,3,rep,name=searches,proto3" json:"searches,omitempty"`
 	// Sent only to a graph host with several shards, which may decline each with an empty result.
-	Walks         []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
+	Walks []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
+	// Lets the host use StoreReadResponse.postponed_queries. A host may ignore it.
+	AcceptsParts  bool `protobuf:"varint,6,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *StoreReadRequest) GetWalks() []*HostWalk {
 	return nil
 }
 
+func (x *StoreReadRequest) GetAcceptsParts() bool {
+	if x != nil {
+		return x.AcceptsParts
+	}
+	return false
+}
+
 type StoreReadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -189,9 +198,12 @@ type StoreReadResponse struct {
 	Store     Store  `protobuf:"varint,6,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	HistoryId uint64 `protobuf:"varint,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// One for each distinct generation at which a query was answered, unless its schema_generation is 0.
-	Schemas       []*GenerationSchema `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Schemas []*GenerationSchema `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty"`
+	// The queries that have no result here, because they wait for a disk. A later response with the same id answers them as
+	// if the request had no others. The indexes ascend, and count the request's lookups, then its searches, then its walks.
+	PostponedQueries []uint32 `protobuf:"varint,9,rep,packed,name=postponed_queries,json=postponedQueries,proto3" json:"postponed_queries,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreReadResponse) Reset() {
@@ -276,6 +288,13 @@ func (x *StoreReadResponse) GetHistoryId() uint64 {
 func (x *StoreReadResponse) GetSchemas() []*GenerationSchema {
 	if x != nil {
 		return x.Schemas
+	}
+	return nil
+}
+
+func (x *StoreReadResponse) GetPostponedQueries() []uint32 {
+	if x != nil {
+		return x.PostponedQueries
 	}
 	return nil
 }
@@ -1642,12 +1661,13 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x14genpin/v1/read.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x13\n" +
 	"\x11ListShardsRequest\",\n" +
 	"\x12ListShardsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xb4\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xd9\x01\n" +
 	"\x10StoreReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
 	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\x12)\n" +
-	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walksJ\x04\b\x05\x10\x06\"\xe9\x02\n" +
+	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\x12#\n" +
+	"\raccepts_parts\x18\x06 \x01(\bR\facceptsPartsJ\x04\b\x05\x10\x06\"\x96\x03\n" +
 	"\x11StoreReadResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x12durable_generation\x18\x02 \x01(\x04R\x11durableGeneration\x121\n" +
@@ -1657,7 +1677,8 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x05store\x18\x06 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\a \x01(\x04R\thistoryId\x125\n" +
-	"\aschemas\x18\b \x03(\v2\x1b.genpin.v1.GenerationSchemaR\aschemas\"_\n" +
+	"\aschemas\x18\b \x03(\v2\x1b.genpin.v1.GenerationSchemaR\aschemas\x12+\n" +
+	"\x11postponed_queries\x18\t \x03(\rR\x10postponedQueries\"_\n" +
 	"\x10GenerationSchema\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
