@@ -39,7 +39,7 @@ slow member. Their coordinator learns of it from Raft. Batching adds 2 ms to sim
 
 This departs from the design, by reasoning and by a measurement of the direct path. The relay was not built.
 
-- All gateways together start at most 16,000 rounds a second, whatever their number, so that traffic is already a constant.
+- All gateways together start at most 16,000 rounds a second, whatever their number, or a multiple of that if each runs several loops.
   At 30,000 reads/s, a follower's site receives 11.1 to 11.3 MB/s in all, about one copy of the log.
 - A default read may take 10 ms beyond its round trip, and takes 7 to 8 at p99. A relay adds two hops and a batching delay.
 - Today a paused follower costs a site one round trip. A paused relay would stop its default reads until the gateways had

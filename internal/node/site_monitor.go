@@ -9,7 +9,6 @@ import (
 
 	"google.golang.org/grpc/health/grpc_health_v1"
 
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/leadership"
 	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/timing"
@@ -89,16 +88,12 @@ func (m *SiteMonitor) listMembers() []membership.Member {
 	return append(members.ListOutboxMembers(), members.Coordinators.ListMembers()...)
 }
 
-// listTargets returns the nodes that this one may probe. Only members probe the sites that have no member.
+// listTargets returns the nodes that this one may probe. Only members probe the sites that have no member. Store hosts
+// are no targets, because the cluster file may list many that have been replaced.
 func (m *SiteMonitor) listTargets() []membership.Member {
 	targets := m.listMembers()
 	if m.isMember() {
 		targets = append(targets, m.node.GetMembers().ListGateways()...)
-		for _, spec := range m.node.Config.ListNodes() {
-			if spec.Role == cluster.RoleStore {
-				targets = append(targets, membership.Member{Name: spec.Name, Address: spec.Address, Site: spec.Site})
-			}
-		}
 	}
 	return slices.DeleteFunc(targets, func(target membership.Member) bool {
 		return target.Site == m.node.Spec.Site || target.Site == ""
