@@ -18,8 +18,34 @@ const (
 	checkpointCount = 32
 )
 
-// tailColumn maps each key of one property column of a tail segment to its rows. A row may repeat.
-type tailColumn map[string][]uint32
+// tailColumn is one property column of a tail segment. The zero value is empty.
+type tailColumn struct {
+	// rowsByKey may repeat a row.
+	rowsByKey map[string][]uint32
+	// extremes has one element for each row, so that a range costs the same however long the rows' lists are.
+	extremes []keyExtremes
+}
+
+// keyExtremes has the lowest and the highest key of a row. A range is open at one end, so it has one of these if it has any key.
+type keyExtremes struct {
+	row     uint32
+	lowest  string
+	highest string
+}
+
+// addKey takes the keys of one row consecutively.
+func (c *tailColumn) addKey(row uint32, key string) {
+	if c.rowsByKey == nil {
+		c.rowsByKey = map[string][]uint32{}
+	}
+	c.rowsByKey[key] = append(c.rowsByKey[key], row)
+	if len(c.extremes) == 0 || c.extremes[len(c.extremes)-1].row != row {
+		c.extremes = append(c.extremes, keyExtremes{row: row, lowest: key, highest: key})
+	}
+	last := &c.extremes[len(c.extremes)-1]
+	last.lowest = min(last.lowest, key)
+	last.highest = max(last.highest, key)
+}
 
 // sortedColumn has the keys of one property column of a sorted segment, in ascending order. An entry is one row of one
 // key. Only the bitmaps hold pointers, so a million distinct times cost the garbage collector nothing.
@@ -41,25 +67,29 @@ type sortedColumn struct {
 func (s *segment) addProperties(row uint32, properties []byte) {
 	predicate.VisitKeys(properties, func(name predicate.Column, key []byte) {
 		column := s.tailColumns[name]
-		if column == nil {
-			column = tailColumn{}
-			s.tailColumns[name] = column
-		}
-		column[string(key)] = append(column[string(key)], row)
+		column.addKey(row, string(key))
+		s.tailColumns[name] = column
 	})
 }
 
 // addMatches adds the rows that satisfy a comparison to matches.
-func (c tailColumn) addMatches(comparison *predicate.Expression, matches bitmap) {
-	if comparison.Kind == predicate.InSet && len(comparison.Keys) <= len(c) {
-		for _, key := range comparison.Keys {
-			matches.addRows(c[key])
+func (c *tailColumn) addMatches(comparison *predicate.Expression, matches bitmap) {
+	switch {
+	case comparison.Kind != predicate.InSet:
+		for _, keys := range c.extremes {
+			if comparison.IsSatisfiedBy(keys.lowest) || comparison.IsSatisfiedBy(keys.highest) {
+				matches.addRows([]uint32{keys.row})
+			}
 		}
-		return
-	}
-	for key, rows := range c {
-		if comparison.IsSatisfiedBy(key) {
-			matches.addRows(rows)
+	case len(comparison.Keys) <= len(c.rowsByKey):
+		for _, key := range comparison.Keys {
+			matches.addRows(c.rowsByKey[key])
+		}
+	default:
+		for key, rows := range c.rowsByKey {
+			if comparison.IsSatisfiedBy(key) {
+				matches.addRows(rows)
+			}
 		}
 	}
 }
@@ -153,10 +183,10 @@ type columnSource struct {
 	successors []uint32
 }
 
-func (c tailColumn) sortKeys() *sortedColumn {
+func (c *tailColumn) sortKeys() *sortedColumn {
 	sorted := newSortedColumn()
-	for _, key := range slices.Sorted(maps.Keys(c)) {
-		sorted.addEntries(c[key], nil)
+	for _, key := range slices.Sorted(maps.Keys(c.rowsByKey)) {
+		sorted.addEntries(c.rowsByKey[key], nil)
 		sorted.endKey([]byte(key))
 	}
 	return sorted
@@ -288,6 +318,7 @@ func (s *segment) addComparisonMatches(comparison *predicate.Expression, matches
 	} else if column := s.sortedColumns[comparison.Column]; column != nil {
 		column.addMatches(comparison, matches)
 	} else {
-		s.tailColumns[comparison.Column].addMatches(comparison, matches)
+		tail := s.tailColumns[comparison.Column]
+		tail.addMatches(comparison, matches)
 	}
 }

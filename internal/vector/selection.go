@@ -79,7 +79,7 @@ type prunedSegment struct {
 }
 
 // selectRows fills the selections of a search, one per segment of pinned. It returns the time that the query's
-// predicate took on the tails, where a range visits every key.
+// predicate took on the tails, where a range visits every row.
 func (s *scanner) selectRows(query *search, pinned *view) (tailTime time.Duration) {
 	query.selections = resizeSlice(query.selections, len(pinned.segments))
 	s.pruned = s.pruned[:0]
