@@ -32,7 +32,7 @@ var ErrClosed = errors.New("genpin: closed")
 // Options configures a Client.
 type Options struct {
 	// Gateways holds gRPC addresses (host:port). List those of every site: reads are spread over the
-	// nearest site's that answer in time.
+	// nearest site's that answer in time. A client that has all gateways also learns of those that join later.
 	Gateways []string
 	// Outbox holds the outbox nodes' gRPC addresses. If it is empty, a gateway supplies them, and the client
 	// fetches them again after a failed attempt.
@@ -98,6 +98,7 @@ func New(options Options) (*Client, error) {
 	}
 	c.reads = newReadMultiplexer(c.gateways.listEndpoints())
 	c.gateways.onLocation = c.reads.updateDistances
+	c.gateways.startDiscovery = sync.OnceFunc(func() { go c.followGateways() })
 	return c, nil
 }
 

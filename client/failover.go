@@ -71,6 +71,8 @@ type endpointPool struct {
 	surveyWait    context.Context
 	endSurveyWait context.CancelFunc
 	onLocation    func()
+	// startDiscovery, unless it is nil, is called whenever the pool is used.
+	startDiscovery func()
 	// leaderCheckTimeout holds the time.Duration after which Append tries another outbox node.
 	leaderCheckTimeout atomic.Int64
 }

@@ -42,9 +42,11 @@ type gatewayState struct {
 	overtakenCount int
 	// isDisconnected lasts from the failure of a stream to the first message of another.
 	isDisconnected bool
-	attemptCount   int
-	silence        silenceDetector
-	throttle       throttle
+	// isRemoved is set while the cluster does not list the gateway. Once that is disconnected too, it gets no probe.
+	isRemoved    bool
+	attemptCount int
+	silence      silenceDetector
+	throttle     throttle
 }
 
 func (g *gatewayState) getRank() gatewayRank {
@@ -180,7 +182,8 @@ func (s *gatewaySet) pickAvoided(excluded int) int {
 	for index := range s.gateways {
 		gateway := &s.gateways[index]
 		isStandby := gateway.isResponsive() && gateway.distance > s.gateways[excluded].distance
-		if index == excluded || gateway.getRank() == rankInUse || isStandby {
+		isGone := gateway.isRemoved && gateway.isDisconnected
+		if index == excluded || gateway.getRank() == rankInUse || isStandby || isGone {
 			continue
 		}
 		candidateCount++

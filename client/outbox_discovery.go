@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/grpc"
-
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -49,9 +46,7 @@ func (c *Client) getOutboxPool(ctx context.Context) (pool *endpointPool, err err
 }
 
 func (c *Client) fetchOutboxAddresses(ctx context.Context) ([]string, error) {
-	endpoints, err := callWithFailover(ctx, c.gateways, func(ctx context.Context, connection *grpc.ClientConn) (*genpinv1.Endpoints, error) {
-		return genpinv1.NewReadServiceClient(connection).GetEndpoints(ctx, &genpinv1.GetEndpointsRequest{})
-	})
+	endpoints, err := callWithFailover(ctx, c.gateways, callGetEndpoints)
 	return endpoints.GetOutboxAddresses(), err
 }
 
@@ -96,5 +91,13 @@ func (p *endpointPool) recordFailure(ctx context.Context, err error) {
 		case <-ctx.Done():
 		case <-p.discovery.client.lifetime.Done():
 		}
+	}
+}
+
+// recordLeader requests a refresh of discovered addresses if they lack that of a leader, which has then joined since.
+func (p *endpointPool) recordLeader(address string) {
+	isLeader := func(e *endpoint) bool { return e.address == address }
+	if p.discovery != nil && address != "" && !slices.ContainsFunc(p.listEndpoints(), isLeader) {
+		wait.Notify(p.discovery.requests)
 	}
 }

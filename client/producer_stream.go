@@ -235,6 +235,7 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 		p.acknowledgementTimeout = 0
 		p.mutex.Unlock()
 		p.completeSubmissions(request.items, receipt, nil)
+		p.pool.recordLeader(receipt.LeaderAddress)
 		if p.pool.findUsableEndpoint(receipt.LeaderAddress) != nil && receipt.LeaderAddress != node.address {
 			return receipt.LeaderAddress, finishCall(nil)
 		}

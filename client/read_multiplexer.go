@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // completion is an outcome that waits for the multiplexer's mutex to be released.
@@ -39,10 +41,12 @@ type readStream struct {
 // readMultiplexer runs a readRouter on one stream for each gateway. Nothing is handed between goroutines: the caller
 // of a read writes it to the socket, and the goroutine that receives a result calls the callback.
 type readMultiplexer struct {
-	gateways  []*endpoint
 	startTime time.Time
+	// streamFailures is notified when a stream fails.
+	streamFailures chan struct{}
 
 	mutex       sync.Mutex
+	gateways    []*endpoint
 	router      *readRouter
 	streams     []*readStream // by gateway; nil while there is none
 	completions []completion
@@ -52,7 +56,7 @@ type readMultiplexer struct {
 }
 
 func newReadMultiplexer(gateways []*endpoint) *readMultiplexer {
-	m := &readMultiplexer{gateways: gateways, startTime: time.Now(), streams: make([]*readStream, len(gateways)), timerTime: never}
+	m := &readMultiplexer{gateways: slices.Clone(gateways), streamFailures: make(chan struct{}, 1), startTime: time.Now(), streams: make([]*readStream, len(gateways)), timerTime: never}
 	addresses := make([]string, len(gateways))
 	for i, gateway := range gateways {
 		addresses[i] = gateway.address
@@ -114,8 +118,13 @@ func (m *readMultiplexer) startReads(reads ...*pendingRead) {
 func (m *readMultiplexer) updateDistances() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.updateRouterLocked()
+}
+
+func (m *readMultiplexer) updateRouterLocked() {
 	for index, distance := range listDistances(m.gateways) {
 		m.router.gateways[index].distance = distance
+		m.router.gateways[index].isRemoved = m.gateways[index].isRemoved.Load()
 	}
 }
 
@@ -165,6 +174,7 @@ func (m *readMultiplexer) closeStream(gateway int) {
 	}
 	if !m.isClosed {
 		m.gateways[gateway].avoid() // its gRPC connection is probably affected too
+		wait.Notify(m.streamFailures)
 	}
 	stream.cancel()
 	stream.endCheck()
@@ -210,14 +220,14 @@ func (m *readMultiplexer) takeNextMessage(stream *readStream, spare []byte) []by
 	return stream.unsent.takeMessage()
 }
 
-func (m *readMultiplexer) openCall(ctx context.Context, gateway int) (grpc.ClientStream, error) {
+func (s *readStream) openCall(ctx context.Context) (grpc.ClientStream, error) {
 	description := &grpc.StreamDesc{ClientStreams: true, ServerStreams: true}
-	return m.gateways[gateway].connection.NewStream(ctx, description, genpinv1.ReadService_StreamContexts_FullMethodName)
+	return s.meter.endpoint.connection.NewStream(ctx, description, genpinv1.ReadService_StreamContexts_FullMethodName)
 }
 
 // runStream opens a stream, and receives its results until it fails.
 func (m *readMultiplexer) runStream(ctx context.Context, gateway int, stream *readStream) {
-	call, err := m.openCall(ctx, gateway)
+	call, err := stream.openCall(ctx)
 	if err == nil {
 		m.mutex.Lock()
 		stream.call = call
@@ -226,7 +236,7 @@ func (m *readMultiplexer) runStream(ctx context.Context, gateway int, stream *re
 		err = m.receiveResults(gateway, stream)
 	}
 	if errors.Is(err, io.EOF) {
-		err = &Error{Code: codes.Unavailable, Message: m.gateways[gateway].address + " ended the call"}
+		err = &Error{Code: codes.Unavailable, Message: stream.meter.endpoint.address + " ended the call"}
 	}
 	m.update(func(now time.Duration) {
 		if m.streams[gateway] == stream {

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -71,6 +70,9 @@ func listDistances(endpoints []*endpoint) []time.Duration {
 
 // startSurvey begins to locate the endpoints that are not being located yet. A single endpoint leaves no choice.
 func (p *endpointPool) startSurvey() {
+	if p.startDiscovery != nil {
+		p.startDiscovery()
+	}
 	endpoints := p.listEndpoints()
 	if len(endpoints) == 1 {
 		p.endSurveyWait()
@@ -125,7 +127,7 @@ func (e *endpoint) measureLocation() bool {
 	ctx, cancel := context.WithTimeout(e.lifetime, maxProbeTimeout)
 	defer cancel()
 	startTime := time.Now()
-	response, err := genpinv1.NewReadServiceClient(e.connection).GetEndpoints(ctx, &genpinv1.GetEndpointsRequest{})
+	response, err := callGetEndpoints(ctx, e.connection)
 	if err != nil && status.Code(err) != codes.Unimplemented {
 		return false
 	}

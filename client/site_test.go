@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"slices"
@@ -115,12 +116,15 @@ type siteServer struct {
 	roundTrip   time.Duration
 	address     string
 	isCut       atomic.Bool
+	listed      atomic.Pointer[[]string]
+	stop        func()
 	checkCount  atomic.Int64
 	appendCount atomic.Int64
 }
 
 func (s *siteServer) GetEndpoints(ctx context.Context, _ *genpinv1.GetEndpointsRequest) (*genpinv1.Endpoints, error) {
-	return &genpinv1.Endpoints{ClusterId: "test", Site: s.site}, wait.Sleep(ctx, s.roundTrip)
+	listed := *cmp.Or(s.listed.Load(), new([]string))
+	return &genpinv1.Endpoints{ClusterId: "test", Site: s.site, GatewayAddresses: listed}, wait.Sleep(ctx, s.roundTrip)
 }
 
 func (s *siteServer) GetSchema(ctx context.Context, _ *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
@@ -136,20 +140,22 @@ func (s *siteServer) Append(context.Context, *genpinv1.AppendRequest) (*genpinv1
 	return &genpinv1.AppendResponse{Generation: 1}, nil
 }
 
+func startSiteServer(t *testing.T, site string, roundTrip time.Duration) *siteServer {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	s := &siteServer{fakeCluster: &fakeCluster{}, site: site, roundTrip: roundTrip, address: listener.Addr().String(), stop: server.Stop}
+	genpinv1.RegisterReadServiceServer(server, s)
+	genpinv1.RegisterAppendServiceServer(server, s)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(server.Stop)
+	return s
+}
+
 // startSites returns a client of a near and a far server, once it has located both.
 func startSites(t *testing.T, maxStaleness time.Duration) (c *Client, near, far *siteServer) {
-	near = &siteServer{fakeCluster: &fakeCluster{}, site: "near"}
-	far = &siteServer{fakeCluster: &fakeCluster{}, site: "far", roundTrip: 500 * millisecond}
-	for _, s := range []*siteServer{near, far} {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		s.address = listener.Addr().String()
-		server := grpc.NewServer()
-		genpinv1.RegisterReadServiceServer(server, s)
-		genpinv1.RegisterAppendServiceServer(server, s)
-		go func() { _ = server.Serve(listener) }()
-		t.Cleanup(server.Stop)
-	}
+	near = startSiteServer(t, "near", 0)
+	far = startSiteServer(t, "far", 500*millisecond)
 	addresses := []string{far.address, near.address}
 	c, err := New(Options{Gateways: addresses, Outbox: addresses, MaxStaleness: maxStaleness})
 	require.NoError(t, err)

@@ -36,7 +36,7 @@ func (s *readStream) endCheck() {
 
 // runCheck ends stream if a new connection answers or fails before ctx ends.
 func (m *readMultiplexer) runCheck(ctx context.Context, gateway int, stream *readStream) {
-	if call, err := m.openCall(ctx, gateway); err == nil {
+	if call, err := stream.openCall(ctx); err == nil {
 		var ping requestQueue
 		ping.addPing()
 		_ = call.SendMsg(encodedMessage(ping.takeMessage())) // a failure also ends RecvMsg

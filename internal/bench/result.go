@@ -195,7 +195,7 @@ func (r *Result) addFindings(share *workerResult) {
 func (s *Step) addUsage(result *Result, share *workerResult, readCount int) {
 	byRole, byHost, byNode := map[string]Usage{}, map[string]Usage{}, map[string]Usage{}
 	var cpuSeconds float64
-	for _, spec := range s.Config.ListNodes() {
+	for _, spec := range s.listAllNodes() {
 		used := share.Usage.Nodes[spec.Name]
 		cpuSeconds += used.CPUSeconds
 		add := func(sums map[string]Usage, name string) {

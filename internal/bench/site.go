@@ -49,7 +49,7 @@ func (t *target) openSites() (err error) {
 // dialFrom connects a client at site to the node at address.
 func (t *target) dialFrom(ctx context.Context, site *Site, address string) (net.Conn, error) {
 	dial := func() (net.Conn, error) { return t.Platform.Dial(ctx, address) }
-	for _, spec := range t.Config.ListNodes() {
+	for _, spec := range t.listAllNodes() {
 		if spec.Address == address {
 			return site.Network.Dial(ctx, spec.Name, spec.Site, dial)
 		}

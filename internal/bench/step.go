@@ -166,11 +166,11 @@ func (s *Step) startMonitoring(ctx context.Context) (stop func()) {
 	if options.WorkerIndex == 0 {
 		tasks.Go(func() {
 			// The first and the last sample bound the measured CPU time, so they are not spaced.
-			s.monitor.sampleNodes(ctx, s.Config.ListNodes(), 0)
+			s.monitor.sampleNodes(ctx, s.ListNodes(), 0)
 			for wait.Sleep(untilStop, usageInterval) == nil {
-				s.monitor.sampleNodes(ctx, s.Config.ListNodes(), scrapeSpacing)
+				s.monitor.sampleNodes(ctx, s.ListNodes(), scrapeSpacing)
 			}
-			s.monitor.sampleNodes(ctx, s.Config.ListNodes(), 0)
+			s.monitor.sampleNodes(ctx, s.ListNodes(), 0)
 			s.share.Usage = s.monitor.getUsage()
 		})
 		for _, name := range options.ProfiledNodes {

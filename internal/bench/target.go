@@ -43,6 +43,8 @@ type target struct {
 	httpClient  *http.Client
 	httpScheme  string
 	token       string
+	// retiredNames has a key for each call of RetireNode.
+	retiredNames sync.Map
 	// allowsExits is set by a fault that makes nodes exit by themselves.
 	allowsExits atomic.Bool
 	// cleanups run in reverse order.
@@ -118,7 +120,7 @@ func (t *target) startLocalCluster(ctx context.Context, options Options, fail co
 
 // connectClients authenticates as an application does: with the cluster's authority and a bearer token.
 func (t *target) connectClients(readClientCount int) error {
-	options := client.Options{Gateways: cluster.ListAddresses(t.Config.Gateways), Outbox: cluster.ListAddresses(t.Config.ListOutboxNodes())}
+	options := client.Options{Gateways: cluster.ListAddresses(t.Config.Gateways)}
 	options.Dial = t.Platform.Dial
 	t.httpScheme = "http"
 	if directory := t.Config.Security.TLSDirectory; directory != "" {

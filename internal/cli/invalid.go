@@ -78,7 +78,7 @@ func listMarks(invocation *invocation) ([]*genpinv1.MarkInvalid, error) {
 	if err != nil {
 		return nil, err
 	}
-	leader := findLeaderStatus(status)
+	leader := status.FindLeader()
 	// A listing repeats some marks after a failover.
 	markByItem := map[string]*genpinv1.MarkInvalid{}
 	addMark := func(mark *genpinv1.MarkInvalid) error {

@@ -131,7 +131,7 @@ func waitForMoves(invocation *invocation, request *genpinv1.MoveShardsRequest, r
 	var lackingTerm, lackingCount uint64
 	for {
 		status, err := callWithTimeout(invocation, invocation.client.GetStatusWithoutCheckpoints)
-		leader := findLeaderStatus(status)
+		leader := status.FindLeader()
 		isKnown := leader != nil && hasPlacement(leader, request, response)
 		if isKnown || leader == nil || leader.GetGroup().GetTerm() != lackingTerm {
 			lackingTerm, lackingCount = leader.GetGroup().GetTerm(), 0

@@ -38,20 +38,8 @@ func newStatusCommand() *cobra.Command {
 	})
 }
 
-// findLeaderStatus returns nil if no coordinator leads. A deposed leader may still report a publication, so the highest
-// term takes precedence.
-func findLeaderStatus(status *genpinv1.ClusterStatus) *genpinv1.CoordinatorStatus {
-	var leader *genpinv1.CoordinatorStatus
-	for _, coordinator := range status.GetCoordinators() {
-		if coordinator.Publication != nil && coordinator.Group.GetTerm() >= leader.GetGroup().GetTerm() {
-			leader = coordinator
-		}
-	}
-	return leader
-}
-
 func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
-	leader := findLeaderStatus(status)
+	leader := status.FindLeader()
 	headGeneration := leader.GetHeadGeneration()
 	for _, outbox := range status.OutboxNodes {
 		headGeneration = max(headGeneration, outbox.HeadGeneration)

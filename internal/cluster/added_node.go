@@ -74,3 +74,17 @@ func (c *Config) CheckAddedNode(name, address, site string) error {
 	}
 	return CheckNode(name, address)
 }
+
+// RemoveNodes deletes the named nodes from c, which no node may be using. It does not validate the result.
+func (c *Config) RemoveNodes(names []string) {
+	lists := []*[]*Node{&c.Coordinators, &c.Gateways}
+	for index := range c.Outbox.Sets {
+		lists = append(lists, &c.Outbox.Sets[index].Nodes)
+	}
+	for _, kind := range StoreKinds {
+		lists = append(lists, &c.GetStore(kind).Replicas)
+	}
+	for _, list := range lists {
+		*list = slices.DeleteFunc(*list, func(node *Node) bool { return slices.Contains(names, node.Name) })
+	}
+}

@@ -25,7 +25,7 @@ type siteEvidence struct {
 
 // listSites describes every site that has a Raft member, a gateway or a replica, by name.
 func (e siteEvidence) listSites() (sites []*genpinv1.SiteStatus) {
-	leader := e.findLeader()
+	leader := e.status.FindLeader()
 	progressBySite := map[string]*genpinv1.SiteProgress{}
 	for site := range e.gatewaySites {
 		progressBySite[site] = nil
@@ -50,16 +50,6 @@ func (e siteEvidence) listSites() (sites []*genpinv1.SiteStatus) {
 		})
 	}
 	return sites
-}
-
-// findLeader returns the status of the coordinator that leads the highest term, or nil.
-func (e siteEvidence) findLeader() (leader *genpinv1.CoordinatorStatus) {
-	for _, coordinator := range e.status.Coordinators {
-		if coordinator.Publication != nil && coordinator.Group.GetTerm() >= leader.GetGroup().GetTerm() {
-			leader = coordinator
-		}
-	}
-	return leader
 }
 
 // listGroupLosses names the Raft groups that would stop without site.

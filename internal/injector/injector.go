@@ -78,9 +78,8 @@ func (i *Injector) HasExited(name string) bool {
 
 // MonitorExits looks for unexpected exits until ctx ends.
 func (i *Injector) MonitorExits(ctx context.Context) {
-	nodes := i.options.Config.ListNodes()
-	for wait.Sleep(ctx, pollInterval) == nil {
-		for _, spec := range nodes {
+	for i.options.Supervisor != nil && wait.Sleep(ctx, pollInterval) == nil {
+		for _, spec := range i.options.Supervisor.ListNodes() {
 			i.reportUnexpectedExit(spec.Name)
 		}
 	}

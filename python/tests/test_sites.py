@@ -1,5 +1,7 @@
 """Tests of the preference for the nearest site, and of a client's max_staleness."""
 
+import socket
+import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -11,6 +13,7 @@ from faults import pause_nodes
 
 import genpin
 from genpin._call import Call
+from genpin._discovery import GatewayPool
 from genpin._endpoints import Endpoint, EndpointPool
 from genpin._errors import GenpinError
 from genpin._frames import READ_METHOD
@@ -79,6 +82,18 @@ def test_client_max_staleness_applies_to_unpinned_reads(fields: dict[str, Any], 
     assert (sent.max_staleness.seconds if sent.HasField("max_staleness") else None) == expected_seconds
 
 
+def test_only_a_client_that_had_every_gateway_follows_the_list() -> None:
+    def list_addresses(pool: GatewayPool, listed: str) -> str:
+        pool.update_addresses(listed, NOW)
+        return "".join(endpoint.address for endpoint in pool.endpoints)
+
+    partial, complete = GatewayPool("a", 0.01), GatewayPool("ab", 0.01)
+    assert [list_addresses(partial, listed) for listed in ("", "ab", "bc")] == ["a"] * 3
+    assert [list_addresses(complete, listed) for listed in ("ab", "bc")] == ["ab", "bca"]
+    complete.endpoints[2].avoid(NOW)
+    assert [list_addresses(complete, listed) for listed in ("bd", "")] == ["bd", "bd"]
+
+
 @pytest.fixture
 def sites(binary: Path, tmp_path: Path) -> Iterator[dict[str, Any]]:
     with run_cluster(binary, tmp_path, "--demo", "--sites", "3") as description:
@@ -100,3 +115,25 @@ def test_client_locates_the_gateways_and_keeps_its_tokens_at_another_site(sites:
             with pause_nodes(sites, paused):
                 assert snapshot.get_context(walk=walk).generation == pinned
                 assert session.get_context(walk=walk).generation >= pinned
+
+
+def test_client_learns_of_a_gateway_that_joins(binary: Path, tmp_path: Path) -> None:
+    walk = genpin.Walk("a")
+    with run_cluster(binary, tmp_path, "--demo") as cluster, genpin.Client(cluster["gateway_addresses"]) as client:
+        pool = client._cluster._gateways
+        deadline = time.monotonic() + 60
+        while not pool.is_following:
+            assert time.monotonic() < deadline
+            client.get_context(walk=walk)
+        with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
+            address, http_address = (f"127.0.0.1:{server.getsockname()[1]}" for server in (first, second))
+        flags = ["--join", cluster["gateway_addresses"][0], "--address", address, "--http-address", http_address]
+        with subprocess.Popen([binary, "gateway", "--name", "joined", *flags]) as joined:
+            try:
+                while len(pool.endpoints) == len(cluster["gateway_addresses"]):
+                    assert time.monotonic() < deadline
+                    client.get_context(walk=walk)
+                with pause_nodes(cluster, "gateway"):
+                    assert client.get_context(walk=walk).generation > 0
+            finally:
+                joined.terminate()

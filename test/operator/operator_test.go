@@ -47,10 +47,14 @@ type testCluster struct {
 
 // startCluster runs a cluster with TLS and the demo's changing data.
 func startCluster(ctx context.Context, t *testing.T) *testCluster {
-	shape := cluster.Shape{GraphShardCount: 2}
+	shape := cluster.Shape{GraphShardCount: 2, SiteCount: 1}
 	if *screenshotPath != "" {
 		shape = cluster.DefaultShape
 	}
+	return startClusterOfShape(ctx, t, shape)
+}
+
+func startClusterOfShape(ctx context.Context, t *testing.T, shape cluster.Shape) *testCluster {
 	config := nodetest.NewConfig(t, shape)
 	config.Security = cluster.Security{TLSDirectory: filepath.Join(config.DataDirectory, "tls"), TokenFile: filepath.Join(config.DataDirectory, "tokens.yaml")}
 	config.Checkpoint.Interval = time.Second // so that backups appear in the metrics
@@ -118,6 +122,8 @@ func TestStatusPage(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(*screenshotPath, picture, 0o644))
 	}
+
+	waitForText(browser, t, "#sites", "no: coordinators would have 0 of 1 members")
 
 	const markup = "<img src=x>"
 	_, err := c.client.BeginBackfill(ctx, genpinv1.Store_STORE_GRAPH, markup)

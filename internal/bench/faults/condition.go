@@ -167,7 +167,7 @@ func (e *execution) awaitTrim(ctx context.Context, _ arguments) error {
 	acknowledged, _ := e.GetGenerations()
 	// Trimming takes two more backups of every shard.
 	deadline := e.GetElapsed() + 3*e.Config.Checkpoint.Interval
-	return forEachNode(e.Config.ListOutboxNodes(), func(spec *cluster.Node) error {
+	return forEachNode(matchNodes(e.ListNodes(), string(cluster.RoleOutbox)), func(spec *cluster.Node) error {
 		check := func() error {
 			status, err := e.getMemberStatus(ctx, spec)
 			if trimmed := status.outbox.GetTrimmedGeneration(); err == nil && trimmed <= acknowledged {
@@ -188,7 +188,7 @@ func (r *runner) measureLogs() map[*cluster.Node]int64 {
 	if r.Supervisor == nil {
 		return sizes
 	}
-	for _, spec := range r.Config.ListNodes() {
+	for _, spec := range r.ListNodes() {
 		if info, err := os.Stat(r.Supervisor.GetLogPath(spec.Name)); err == nil {
 			sizes[spec] = info.Size()
 		}

@@ -23,19 +23,19 @@ func (s *scenario) needsDataFiles() bool {
 	})
 }
 
-// listEligibleNodes returns the nodes that the terms of a scenario can match. A replica in PostgreSQL has no data files.
-func (s *scenario) listEligibleNodes(config *cluster.Config) []*cluster.Node {
+// listEligibleNodes returns those of nodes that the terms of a scenario can match. A replica in PostgreSQL has no data files.
+func (s *scenario) listEligibleNodes(config *cluster.Config, nodes []*cluster.Node) []*cluster.Node {
 	if !s.needsDataFiles() {
-		return config.ListNodes()
+		return nodes
 	}
-	return slices.DeleteFunc(config.ListNodes(), func(spec *cluster.Node) bool { return isInPostgres(config, spec) })
+	return slices.DeleteFunc(nodes, func(spec *cluster.Node) bool { return isInPostgres(config, spec) })
 }
 
 // findIneligibleTerm returns a term of the scenario that matches only nodes that are not eligible, or "".
 func (s *scenario) findIneligibleTerm(config *cluster.Config) string {
 	for _, next := range s.instructions {
 		for _, term := range next.listTerms() {
-			if len(matchNodes(config.ListNodes(), term)) > 0 && len(matchNodes(s.listEligibleNodes(config), term)) == 0 {
+			if len(matchNodes(config.ListNodes(), term)) > 0 && len(matchNodes(s.listEligibleNodes(config, config.ListNodes()), term)) == 0 {
 				return term
 			}
 		}

@@ -30,7 +30,7 @@ func TestFileScenariosAvoidReplicasInPostgres(t *testing.T) {
 		if member.findIneligibleTerm(oneStore) != "" {
 			skipped = append(skipped, member.name)
 		}
-		if len(matchNodes(member.listEligibleNodes(oneStore), "feature")) == 0 {
+		if len(matchNodes(member.listEligibleNodes(oneStore, oneStore.ListNodes()), "feature")) == 0 {
 			avoiding = append(avoiding, member.name)
 		}
 	}

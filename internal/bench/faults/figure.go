@@ -96,7 +96,7 @@ func (e *execution) recordWindow(w *window) {
 }
 
 func (r *runner) sumRSS(ctx context.Context) (sum float64) {
-	for _, residentBytes := range r.MeasureRSS(ctx, r.Config.ListNodes()) {
+	for _, residentBytes := range r.MeasureRSS(ctx, r.ListNodes()) {
 		sum += float64(residentBytes)
 	}
 	return sum

@@ -23,7 +23,7 @@ func (e *execution) clearFaults(ctx context.Context, a arguments) error {
 
 // isolateNodes cuts the nodes off from all others, but not from each other or from clients.
 func (e *execution) isolateNodes(ctx context.Context, a arguments) error {
-	others := listNames(excludeNodes(e.Config.ListNodes(), a.nodes[0]))
+	others := listNames(excludeNodes(e.ListNodes(), a.nodes[0]))
 	return e.setFaults(ctx, injector.NewPartitionRequest(others, others), a.nodes[0]...)
 }
 

@@ -24,7 +24,7 @@ func (r *runner) liftFaults(ctx context.Context) error {
 	if err := r.setClientFaults(ctx, clearAll); err != nil {
 		return err
 	}
-	return forEachNode(r.Config.ListNodes(), func(spec *cluster.Node) error {
+	return forEachNode(r.ListNodes(), func(spec *cluster.Node) error {
 		err := r.injector.Resume(spec.Name)
 		if err == nil && r.Config.FaultInjection {
 			err = r.injector.ClearFaults(ctx, spec.Name)
@@ -40,7 +40,7 @@ func (r *runner) liftFaults(ctx context.Context) error {
 // faults ended, that write is published, reads succeed, and lease holds.
 func (r *runner) awaitHealth(ctx context.Context, lease bench.Lease) error {
 	checks := []func(context.Context) error{
-		func(ctx context.Context) error { return r.waitUntilServing(ctx, r.Config.ListNodes()) },
+		func(ctx context.Context) error { return r.waitUntilServing(ctx, r.ListNodes()) },
 		r.waitForPublication, r.waitForReplicas, r.waitForConsecutiveAnswers,
 		func(ctx context.Context) error { _, err := r.readOnLease(ctx, lease); return err },
 	}
@@ -79,7 +79,7 @@ func (r *runner) waitForReplicas(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		for _, key := range listReplicaKeys(r.Config.ListNodes()) {
+		for _, key := range listReplicaKeys(r.ListNodes()) {
 			report := replicas[key].GetReport()
 			if report.GetPhase() != genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING || report.DurableGeneration < acknowledged {
 				return fmt.Errorf("replica %v reports {%v}: expected it to serve generation %d", key, report, acknowledged)

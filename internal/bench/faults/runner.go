@@ -69,6 +69,9 @@ func (s *Schedule) NewFault(logger *slog.Logger) bench.Fault {
 			return err
 		}
 		defer dialer.Close()
+		for _, spec := range step.ListNodes() {
+			dialer.AddNode(spec) // an earlier step may have added it
+		}
 		r := &runner{Step: step, observer: newObserver(step, logger), schedule: s, logger: logger, dialer: dialer}
 		return r.runRounds(ctx)
 	}

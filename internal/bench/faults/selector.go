@@ -46,7 +46,7 @@ func (e *execution) resolveTerm(ctx context.Context, term string) ([]*cluster.No
 		})
 		return []*cluster.Node{leader}, err
 	}
-	nodes := matchNodes(e.scenario.listEligibleNodes(e.Config), term)
+	nodes := matchNodes(e.scenario.listEligibleNodes(e.Config, e.ListNodes()), term)
 	if len(nodes) == 0 || term == "" {
 		return nil, fmt.Errorf("selector term is %q: expected a selected name, node, role, store, site, leading-site, Raft group, <group>-leader, <group>-follower or all", term)
 	}

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
 	"github.com/bilmora/genpin/internal/injector"
+	"github.com/bilmora/genpin/internal/rebuild"
 )
 
 // leadingSiteTerm selects the nodes of the site that leads the most Raft groups.
@@ -44,7 +46,7 @@ func (e *execution) listLeadingSiteNodes(ctx context.Context) ([]*cluster.Node, 
 	}
 	var mutex sync.Mutex
 	leaderCounts := map[string]int{}
-	members := append(e.Config.ListOutboxNodes(), e.Config.Coordinators...)
+	members := slices.DeleteFunc(e.ListNodes(), func(spec *cluster.Node) bool { return !spec.Role.HasRaftGroups() })
 	err := forEachNode(members, func(spec *cluster.Node) error {
 		status, err := e.getMemberStatus(ctx, spec)
 		mutex.Lock()
@@ -57,7 +59,7 @@ func (e *execution) listLeadingSiteNodes(ctx context.Context) ([]*cluster.Node, 
 		return err
 	})
 	leading := slices.MaxFunc(members, func(a, b *cluster.Node) int { return leaderCounts[a.Site] - leaderCounts[b.Site] })
-	return e.Config.ListSiteNodes(leading.Site), err
+	return matchNodes(e.ListNodes(), leading.Site), err
 }
 
 // setSiteFaults sends the request that newRequest returns for a site to the site's clients and running nodes.
@@ -65,7 +67,7 @@ func (r *runner) setSiteFaults(ctx context.Context, newRequest func(site string)
 	if err := r.setClientFaults(ctx, newRequest); err != nil {
 		return err
 	}
-	return forEachNode(r.Config.ListNodes(), func(spec *cluster.Node) error {
+	return forEachNode(r.ListNodes(), func(spec *cluster.Node) error {
 		return r.injector.SetFaults(ctx, spec.Name, newRequest(spec.Site))
 	})
 }
@@ -90,9 +92,9 @@ func (e *execution) applySitePartitions(ctx context.Context) error {
 		for _, cut := range e.siteFaults.cuts {
 			switch site {
 			case cut[0]:
-				receivers = append(receivers, listNames(e.Config.ListSiteNodes(cut[1]))...)
+				receivers = append(receivers, listNames(matchNodes(e.ListNodes(), cut[1]))...)
 			case cut[1]:
-				senders = append(senders, listNames(e.Config.ListSiteNodes(cut[0]))...)
+				senders = append(senders, listNames(matchNodes(e.ListNodes(), cut[0]))...)
 			}
 		}
 		return injector.NewPartitionRequest(senders, receivers)
@@ -173,14 +175,47 @@ func (e *execution) loseNodes(ctx context.Context, a arguments) error {
 	return e.killNodes(ctx, a)
 }
 
-// rebuildSite starts the lost nodes with empty disks.
+// rebuildSite retires lost nodes, starts an empty successor of each at a new address, and runs "genpin site rebuild".
 func (e *execution) rebuildSite(ctx context.Context, a arguments) error {
-	if err := e.eraseDisks(ctx, a); err != nil {
+	lostNodes := a.nodes[0]
+	site, err := e.getSite(lostNodes)
+	if err != nil {
 		return err
 	}
-	e.siteFaults.lostNodes = nil
-	if err := e.applySitePartitions(ctx); err != nil {
+	var successors []*cluster.Node
+	for _, lost := range lostNodes {
+		e.RetireNode(lost.Name)
+		successor, err := e.addNode(cluster.Node{
+			Name: lost.Name + "-new", Site: site, Role: lost.Role, Set: lost.Set, Store: lost.Store, Shards: lost.Shards,
+		})
+		if err != nil {
+			return err
+		}
+		successors = append(successors, successor)
+	}
+	config, err := cluster.Load(e.Supervisor.GetNodeConfigPath(successors[len(successors)-1].Name))
+	if err != nil {
 		return err
 	}
-	return e.startNodes(ctx, a)
+	config.RemoveNodes(listNames(lostNodes))
+	// They accept no fault before they are members.
+	if err := forEachName(successors, e.injector.Start); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, livenessTimeout)
+	defer cancel()
+	startTime := time.Now()
+	_, err = rebuild.RebuildSite(ctx, rebuild.Options{Config: config, Site: site, Network: e.Platform, Logger: e.logger})
+	e.recordFigure("rebuild_seconds", time.Since(startTime).Seconds())
+	return err
+}
+
+// addNode prepares a node that the cluster file lacks. It counts as ended until an action starts it.
+func (r *runner) addNode(spec cluster.Node) (*cluster.Node, error) {
+	r.injector.SetState(spec.Name, injector.Ended)
+	added, err := r.Supervisor.AddNode(spec)
+	if err == nil {
+		r.dialer.AddNode(added)
+	}
+	return added, err
 }

@@ -70,7 +70,7 @@ func (r *runner) getMemberStatus(ctx context.Context, spec *cluster.Node) (statu
 
 // getLeaderStatus returns the status of the member that leads the highest term known to the running members.
 func (r *runner) getLeaderStatus(ctx context.Context, group string) (memberStatus, error) {
-	members := slices.DeleteFunc(r.Config.ListNodes(), func(spec *cluster.Node) bool {
+	members := slices.DeleteFunc(r.ListNodes(), func(spec *cluster.Node) bool {
 		state := r.injector.GetState(spec.Name)
 		return getGroupName(spec) != group || state == injector.Ended || state == injector.Paused
 	})

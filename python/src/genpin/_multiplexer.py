@@ -10,7 +10,7 @@ from genpin._discovery import OutboxPool
 from genpin._endpoints import Endpoint
 from genpin._errors import GenpinError, convert_error, new_closed_error, new_connection_error
 from genpin._frames import APPEND_METHOD, READ_METHOD
-from genpin._sites import maybe_start_survey
+from genpin._sites import advance_survey, maybe_start_survey
 from genpin._throttle import Throttle
 
 # A connection that owes results gets a ping after this much silence.
@@ -191,6 +191,7 @@ class Multiplexer:
 
     def _refresh_addresses(self, call: Call, now: float) -> None:
         """Update the pool of a failed or late call concurrently with its retries."""
+        advance_survey(call.pool, now)
         if isinstance(call.pool, OutboxPool) and (refresh_call := call.pool.create_refresh_call(now)):
             self.start_call(refresh_call, now)
 

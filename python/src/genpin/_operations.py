@@ -14,7 +14,7 @@ from google.protobuf.message import Message
 
 from genpin._call import Call
 from genpin._dialer import split_address
-from genpin._discovery import OutboxPool
+from genpin._discovery import GatewayPool, OutboxPool
 from genpin._document_cache import DEFAULT_CACHE, DocumentCache
 from genpin._endpoints import EndpointPool
 from genpin._errors import GenpinError, InvalidArgumentError, new_timeout_error, new_value_error
@@ -122,7 +122,7 @@ class Cluster:
         addresses = list_strings(gateways)
         for address in addresses:
             split_address(address)
-        self._gateways = EndpointPool(addresses, _GATEWAY_LATE_SECONDS)
+        self._gateways = GatewayPool(addresses, _GATEWAY_LATE_SECONDS)
         self._document_cache = document_cache or DEFAULT_CACHE
         self._outbox: EndpointPool | None = None
         self._timeout = convert_seconds("timeout", timeout)

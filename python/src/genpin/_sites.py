@@ -3,9 +3,11 @@
 import contextlib
 import math
 import threading
+import time
 from collections.abc import Sequence
 
 from genpin._dialer import Dialer
+from genpin._discovery import GatewayPool
 from genpin._endpoints import Endpoint, EndpointPool
 from genpin._errors import GenpinError
 
@@ -34,30 +36,42 @@ def update_distances(endpoints: Sequence[Endpoint]) -> None:
 
 
 def maybe_start_survey(dialer: Dialer, pool: EndpointPool, now: float) -> None:
-    """Locate the servers of pool if that is due, except those that are known to have no site.
+    """Locate the servers of pool if that is due, and learn of new gateways.
 
     Each gets a short-lived thread, because a driver sees an answer only while a call runs, and so cannot time it.
     """
-    endpoints = pool.endpoints
-    if now < pool.next_survey_time or len(endpoints) == 1:
+    if now < pool.next_survey_time:
         return
+    is_first = pool.survey_interval == 0
     pool.survey_interval = min(max(2 * pool.survey_interval, _MIN_INTERVAL_SECONDS), _MAX_INTERVAL_SECONDS)
     pool.next_survey_time = now + pool.survey_interval
-    for endpoint in endpoints:
-        if endpoint.site == "":
-            continue
-        arguments = (dialer, endpoint, endpoints)
+    endpoints = pool.endpoints
+    surveyed = [endpoint for endpoint in endpoints if endpoint.site != "" and len(endpoints) > 1]
+    if isinstance(pool, GatewayPool) and not is_first:
+        lister = max(endpoints, key=lambda endpoint: endpoint.last_answer_time)
+        if lister not in surveyed:
+            surveyed.append(lister)
+    for endpoint in surveyed:
+        arguments = (dialer, endpoint, pool)
         with contextlib.suppress(RuntimeError):  # no thread is left, and the next survey tries again
             threading.Thread(target=_locate_endpoint, args=arguments, name="genpin-site", daemon=True).start()
 
 
-def _locate_endpoint(dialer: Dialer, endpoint: Endpoint, endpoints: Sequence[Endpoint]) -> None:
+def advance_survey(pool: EndpointPool, now: float) -> None:
+    """Make the next survey due soon after a gateway's failure, because another may have replaced it."""
+    if isinstance(pool, GatewayPool) and pool.is_following:
+        pool.next_survey_time = min(pool.next_survey_time, now + _MIN_INTERVAL_SECONDS)
+
+
+def _locate_endpoint(dialer: Dialer, endpoint: Endpoint, pool: EndpointPool) -> None:
     with contextlib.suppress(OSError, GenpinError):  # the calls report a server's failure
         for response, round_trip in dialer.fetch_endpoints(endpoint.address, _SAMPLE_COUNT):
             # Queues only lengthen a round trip, so a busy site does not seem to move away.
             is_same_site = endpoint.site == response.site
             endpoint.round_trip = min(endpoint.round_trip, round_trip) if is_same_site else round_trip
             endpoint.site = response.site
-            update_distances(endpoints)
+            if isinstance(pool, GatewayPool):
+                pool.update_addresses(response.gateway_addresses, time.monotonic())
+            update_distances(pool.endpoints)
             if not response.site:
                 return

@@ -1,0 +1,84 @@
+package rebuild
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+// waitForNodes returns the first status in which every node that Config has at Site works.
+func (r *rebuild) waitForNodes(ctx context.Context) (*genpinv1.ClusterStatus, error) {
+	var pending []string
+	for logTime := time.Now(); ; {
+		status, polled := r.listPending(ctx)
+		if len(polled) == 0 {
+			return status, nil
+		}
+		if ctx.Err() == nil || pending == nil {
+			pending = polled
+		}
+		if time.Since(logTime) >= progressInterval {
+			logTime = time.Now()
+			r.Logger.Info("rebuilding", "site", r.Site, "pending", pending)
+		}
+		if err := wait.Sleep(ctx, pollInterval); err != nil {
+			return nil, fmt.Errorf("stopped waiting while %q; the nodes continue, and repeating the command completes the rebuild: %w",
+				pending, err)
+		}
+	}
+}
+
+// listPending describes what the site still lacks.
+func (r *rebuild) listPending(ctx context.Context) (status *genpinv1.ClusterStatus, pending []string) {
+	if err := r.dialer.RefreshMembers(ctx); err != nil {
+		return nil, []string{err.Error()}
+	}
+	status, err := callAdmin(ctx, r, genpinv1.AdminServiceClient.GetStatus, &genpinv1.GetStatusRequest{OmitSourceCheckpoints: true})
+	if err != nil {
+		return nil, []string{err.Error()}
+	}
+	for _, member := range r.dialer.GetMembers().ListNodes() {
+		if member.Site == r.Site && member.State != membership.StateActive {
+			pending = append(pending, fmt.Sprintf("%s is %s", member.Name, member.State))
+		}
+	}
+	for _, spec := range r.Config.ListSiteNodes(r.Site) {
+		if spec.Role == cluster.RoleStore {
+			pending = append(pending, describeHost(spec.Name, status.FindLeader())...)
+		}
+	}
+	if len(pending) > 0 {
+		return status, pending
+	}
+	for _, spec := range r.Config.ListSiteNodes(r.Site) {
+		if isServing, _ := checkHealth(ctx, r.fileDialer, spec.Name, spec.Address); !isServing {
+			return status, []string{spec.Name + " does not pass its health check"}
+		}
+	}
+	return status, nil
+}
+
+// describeHost returns nothing if the host serves all its shards in sync.
+func describeHost(name string, leader *genpinv1.CoordinatorStatus) []string {
+	index := slices.IndexFunc(leader.GetHosts(), func(host *genpinv1.HostStatus) bool { return host.Node == name })
+	if index < 0 {
+		return []string{name + " does not report to a coordinator leader"}
+	}
+	readyCount := 0
+	for _, replica := range leader.Replicas {
+		isServing := replica.Report.GetPhase() == genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING
+		if replica.Report.GetIdentity().GetNode() == name && isServing && replica.IsInSync {
+			readyCount++
+		}
+	}
+	if shardCount := len(leader.Hosts[index].Shards); readyCount < shardCount {
+		return []string{fmt.Sprintf("%s has %d of %d shards in sync", name, readyCount, shardCount)}
+	}
+	return nil
+}

@@ -1,0 +1,231 @@
+// Package rebuild replaces the nodes of a lost site by those that a cluster file lists for it.
+//
+// The new nodes copy their data by themselves. A rebuild only changes the records of the cluster, and waits:
+//
+//  1. It replaces each lost outbox node, coordinator and gateway in the membership.
+//  2. It waits until the new members vote, the new hosts serve their shards and the new gateways are healthy.
+//  3. It drains the lost hosts.
+//
+// It keeps no state, and each step is idempotent, so repeating it resumes it. It removes no node that answers.
+package rebuild
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/membership/membershippb"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+const (
+	// A node that does not answer within probeTimeout counts as lost.
+	probeTimeout     = 2 * time.Second
+	callTimeout      = 5 * time.Second
+	pollInterval     = 250 * time.Millisecond
+	progressInterval = 5 * time.Second
+)
+
+// Options describes one rebuild.
+type Options struct {
+	// Config lists the new nodes of Site in place of the lost ones, and at least one running node of another site.
+	Config  *cluster.Config
+	Site    string
+	Network node.Network
+	Logger  *slog.Logger
+}
+
+type rebuild struct {
+	Options
+	// running is the cluster file of a node at another site. dialer has its layout, and follows the members.
+	running *cluster.Config
+	dialer  *node.Dialer
+	// fileDialer has the layout of Config, as the new nodes do.
+	fileDialer *node.Dialer
+}
+
+// RebuildSite returns the status of the cluster once options.Site is complete. Only the end of ctx ends its wait.
+func RebuildSite(ctx context.Context, options Options) (status *genpinv1.ClusterStatus, err error) {
+	if sites := options.Config.ListSites(); !slices.Contains(sites, options.Site) {
+		return nil, fmt.Errorf("site is %q: expected one of the cluster file's, %q", options.Site, sites)
+	}
+	r := &rebuild{Options: options}
+	if r.fileDialer, err = node.NewDialerOn(r.Network, r.Config); err != nil {
+		return nil, err
+	}
+	defer r.fileDialer.Close()
+	if r.running, err = r.fetchRunningConfig(ctx); err != nil {
+		return nil, err
+	}
+	if r.dialer, err = node.NewDialerOn(r.Network, r.running); err != nil {
+		return nil, err
+	}
+	defer r.dialer.Close()
+	if err := r.dialer.RefreshMembers(ctx, cluster.ListAddresses(r.listOtherNodes())...); err != nil {
+		return nil, err
+	}
+	if err := r.replaceMembers(ctx); err != nil {
+		return nil, err
+	}
+	if status, err = r.waitForNodes(ctx); err != nil {
+		return nil, err
+	}
+	return status, r.drainLostHosts(ctx, status)
+}
+
+// listOtherNodes returns the outbox nodes, coordinators and gateways that Config has at the other sites.
+func (r *rebuild) listOtherNodes() []*cluster.Node {
+	return slices.DeleteFunc(r.Config.ListNodes(), func(spec *cluster.Node) bool {
+		return spec.Site == r.Site || spec.Role == cluster.RoleStore
+	})
+}
+
+// callFirst tries call on the named nodes in turn, until one gives a definite answer.
+func callFirst[Response any](ctx context.Context, dialer *node.Dialer, names []string,
+	call func(context.Context, *grpc.ClientConn) (Response, error),
+) (response Response, err error) {
+	err = errors.New("the cluster has no node to ask at another site")
+	for _, name := range names {
+		connection, dialErr := dialer.Dial(name)
+		if dialErr != nil {
+			return response, dialErr
+		}
+		callContext, cancel := context.WithTimeout(ctx, callTimeout)
+		response, err = call(callContext, connection)
+		cancel()
+		if err == nil {
+			return response, nil
+		}
+		code := apierror.FromError(err).Code
+		if err = fmt.Errorf("node %s: %w", name, err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+			break
+		}
+	}
+	return response, err
+}
+
+// fetchRunningConfig is needed because a group that has never changed has its members only in the nodes' cluster files.
+func (r *rebuild) fetchRunningConfig(ctx context.Context) (*cluster.Config, error) {
+	response, err := callFirst(ctx, r.fileDialer, listNames(r.listOtherNodes()),
+		func(ctx context.Context, connection *grpc.ClientConn) (*membershippb.GetClusterFileResponse, error) {
+			return membershippb.NewMembershipServiceClient(connection).GetClusterFile(ctx, &membershippb.GetClusterFileRequest{})
+		})
+	if err != nil {
+		return nil, fmt.Errorf("no node of another site has sent its configuration: %w", err)
+	}
+	running, err := cluster.Parse("the cluster's configuration", response.Content)
+	if err != nil {
+		return nil, err
+	}
+	running.Security = r.Config.Security
+	return running, nil
+}
+
+// checkHealth returns an error if the node does not answer.
+func checkHealth(ctx context.Context, dialer *node.Dialer, name, address string) (isServing bool, err error) {
+	connection, err := dialer.DialNode(name, address)
+	if err != nil {
+		return false, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	response, err := grpc_health_v1.NewHealthClient(connection).Check(ctx, &grpc_health_v1.HealthCheckRequest{})
+	return response.GetStatus() == grpc_health_v1.HealthCheckResponse_SERVING, err
+}
+
+// findLostNodes probes those of nodes that are at Site and that Config lacks, and returns the names that do not answer.
+func (r *rebuild) findLostNodes(ctx context.Context, nodes []membership.Member) (map[string]bool, error) {
+	var mutex sync.Mutex
+	var probes sync.WaitGroup
+	isLost := map[string]bool{}
+	for _, known := range nodes {
+		if known.Site != r.Site || r.Config.FindNode(known.Name) != nil {
+			continue
+		}
+		probes.Go(func() {
+			if _, err := checkHealth(ctx, r.dialer, known.Name, known.Address); err != nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				isLost[known.Name] = true
+			}
+		})
+	}
+	probes.Wait()
+	return isLost, ctx.Err()
+}
+
+func (r *rebuild) replaceMembers(ctx context.Context) error {
+	members := r.dialer.GetMembers()
+	isLost, err := r.findLostNodes(ctx, members.ListNodes())
+	if err != nil {
+		return err
+	}
+	changes, err := planChanges(r.Config, r.Site, members, func(name string) bool { return isLost[name] })
+	if err != nil {
+		return err
+	}
+	for _, change := range changes {
+		r.Logger.Info("changing the members", "add", change.Add.Name, "remove", change.Remove)
+		if err := r.dialer.ChangeMembers(ctx, change.viewIndex, change.Change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// callAdmin calls a gateway, preferably one of another site.
+func callAdmin[Request, Response any](ctx context.Context, r *rebuild,
+	method func(genpinv1.AdminServiceClient, context.Context, Request, ...grpc.CallOption) (Response, error), request Request,
+) (Response, error) {
+	var remoteNames, localNames []string
+	for _, gateway := range r.dialer.GetMembers().ListGateways() {
+		if gateway.Site == r.Site {
+			localNames = append(localNames, gateway.Name)
+		} else {
+			remoteNames = append(remoteNames, gateway.Name)
+		}
+	}
+	return callFirst(ctx, r.dialer, append(remoteNames, localNames...),
+		func(ctx context.Context, connection *grpc.ClientConn) (Response, error) {
+			return method(genpinv1.NewAdminServiceClient(connection), ctx, request)
+		})
+}
+
+// drainLostHosts takes their shards from the lost hosts that the running cluster file or status names.
+func (r *rebuild) drainLostHosts(ctx context.Context, status *genpinv1.ClusterStatus) error {
+	hostsByName := map[string]membership.Member{}
+	for _, spec := range r.running.ListNodes() {
+		if spec.Role == cluster.RoleStore {
+			hostsByName[spec.Name] = newMember(spec)
+		}
+	}
+	for _, replica := range status.FindLeader().GetReplicas() {
+		identity := replica.Report.GetIdentity()
+		hostsByName[identity.GetNode()] = membership.Member{Name: identity.GetNode(), Address: identity.GetAddress(), Site: identity.GetSite()}
+	}
+	isLost, err := r.findLostNodes(ctx, slices.Collect(maps.Values(hostsByName)))
+	if err != nil {
+		return err
+	}
+	for _, name := range slices.Sorted(maps.Keys(isLost)) {
+		r.Logger.Info("draining a lost host", "host", name)
+		request := &genpinv1.MoveShardsRequest{From: []string{name}, WithoutReplacement: true}
+		if _, err := callAdmin(ctx, r, genpinv1.AdminServiceClient.MoveShards, request); err != nil {
+			return fmt.Errorf("drain the lost host %s: %w", name, err)
+		}
+	}
+	return nil
+}
