@@ -53,3 +53,25 @@ def test_ambiguous_arguments_are_refused(client: genpin.Client) -> None:
         genpin.put_vector("a", "python", [1, 0])
     with pytest.raises(ValueError, match="at least one id"):
         client.get_context(documents=Documents(ids="abc"))
+
+
+def test_recall_and_exact(client: genpin.Client) -> None:
+    producer = client.open_producer("recall")
+    version = client.add_vector("python-recall", 2)
+    assert client.set_recall(0.9, "python-recall") > version
+    events = [
+        genpin.put_document("recall-a", "text"),
+        genpin.put_vector("recall-a", "python-recall", [1, 0], text="text"),
+    ]
+    session = client.session()
+    session.observe(producer.append(events))
+    context = session.get_context(documents=Documents([1, 0], vector_name="python-recall", exact=True))
+    assert [document.id for document in context.documents] == ["recall-a"]
+    with pytest.raises(genpin.GenpinError, match="exact"):
+        client.get_context(documents=Documents(ids=["recall-a"], exact=True))
+    with pytest.raises(genpin.GenpinError, match=r"expected 0\.5 to 1"):
+        client.set_recall(95, "python-recall")
+    with pytest.raises(ValueError, match="no such vector"):
+        client.set_recall(0.9, "absent")
+    client.drop_from_schema(vectors=["python-recall"])
+    session.observe(producer.append([genpin.retract_document("recall-a")]))

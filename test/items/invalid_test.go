@@ -165,6 +165,9 @@ func TestEventsOfMissingCapabilitiesAreRefused(t *testing.T) {
 		require.Equal(t, apierror.CapabilityMissing, apierror.GetReason(err), err)
 		assert.NotErrorIs(t, err, client.ErrOutcomeUnknown)
 	}
+	_, err := c.client.SetRecall(c.ctx, "", 0.95)
+	require.Equal(t, apierror.CapabilityMissing, apierror.GetReason(err), err)
+	require.ErrorContains(t, err, "documents.recall needs the capability approximate_search")
 	c.appendEvents(`"delete_node": {"id": "unused"}`)
 	c.requireValidState("")
 }

@@ -209,6 +209,7 @@ func TestTool(t *testing.T) {
 			`{"turn": "1", "id": "ann", "where": "a = 1"}`:                  "where needs search",
 			`{"turn": "1", "id": "ann", "own_documents": true}`:             "needs search",
 			`{"turn": "1", "search": "battery", "document_ids": ["a"]}`:     "one of search and",
+			`{"turn": "1", "id": "ann", "exact": true}`:                     "exact needs search",
 			`{"turn": "1", "key": "+15550100"}`:                             "^key .* NAME=VALUE",
 			`{"turn": "1", "id": "ann", "key": "phone=1"}`:                  "one of id and key",
 			`{"turn": "1", "groups": ["account"]}`:                          "need id or key",

@@ -1,0 +1,74 @@
+# Publishing index definitions
+
+**Problem.** An approximate answer is a function of the query, the visible rows and a *definition*: 7 MB of centroids for a
+million rows of 384 dimensions, and about 50 MB for ten million of 768. Every replica must use the same one at the same
+generation, also after a restart, a restore or a shard move, and a lease must keep the previous one.
+
+## Where the definition lives
+
+| Option | Why not, or why |
+|---|---|
+| In the cut, like the schema | Every cut, archive segment and `StoreControl` would carry or refer to tens of MB, and the sequencer's log is on the path of every append |
+| In the backup location, with its digest in the log | A host could not start, and no definition could change, while the location is down. It needs its own retention and restore rules |
+| As rows under ordinary keys, spread over the shards | A host would need the other shards' hosts before it could serve its own, and a cache file for restarts |
+| **As rows in every document shard** | Chosen. Checkpoints, backups, the archive, restores, moves, the disk engine and the floor handle them with no new code |
+
+The cost is one copy for each shard, in the log and in each replica: 84 MB for the million rows in 12 shards, beside 1.5 GB of
+vectors. With hundreds of shards it would be worth sharing the chunks within a host. The index itself is built once for a host.
+
+The choice of the active definition is a row too, the manifest. So activation needs nothing from the sequencer or the
+coordinators: it is one transaction, and "leases keep the previous one" is the multi-version map. A first plan had a
+`first_generation` in the schema and the built definitions in each host's progress report. That report is sent for every generation,
+and the schema would have grown with each calibration.
+
+The rows are written by an internal call, not by a new event. An event could be sent by any client with the `append` scope.
+
+## One writer
+
+The outbox writes blind, so the manifest needs a single writer that knows its current value. The controller opens a stream, which
+fences its predecessor, takes a marker, and waits until its own shard has that generation. It is the backup writer of document
+shard 0, a role that the coordinator already assigns with hysteresis. A definition's id is listed as unused *before* its chunks are
+written, so a crash leaves no row that the manifest does not name, and no scan is needed to find garbage.
+
+A replica that was out of sync at an activation goes on applying, and refuses searches until it has built. Waiting in the apply path
+would have held back publication as soon as the replica counted as in sync. A shard that is being loaded builds before it serves,
+and nothing is activated during a move, so a move never releases the only host that can search.
+
+A restart does not train, but it builds again: 25 to 60 µs of CPU a row. With one replica, publication waits for that as it does
+for the load.
+
+## Calibration
+
+The plan was to bisect the effort on the mean recall. That needs all trials at one generation, for longer than a lease on a large
+corpus, and again for each class and target. Instead each batch of 64 queries gets a *curve* for each query: recall at every second
+effort, until it has found everything. Batches use different generations, and choosing efforts is a pure function of the curves.
+
+- An effort must reach the target by two standard errors. With 512 queries that is a mean of 0.958 for 0.95.
+- That left the 5th percentile of held-out queries at 0.75 to 0.80 (first table). So at most 3% of the sampled searches may be below
+  0.85.
+- Filtered searches get one effort, whatever their selectivity. A host knows only its own share of the matches, and an effort that
+  depended on it would make the answer depend on the placement. It is the highest of: what each of three classes of selectivity
+  needs, and what gives unfiltered queries a third of the permitted misses. The second decided in every run, and so covers filters
+  that were never sampled.
+- Stored vectors, without their own row, are queries too. They are the only ones before the first search, and the measure of drift
+  that does not depend on the traffic.
+- Training is repeated when half of the rows are new or gone, or stored vectors need twice the work. Recall alone is no sufficient
+  trigger: new rows that crowd into a few lists cost time and no recall.
+
+## Results
+
+`test/recall` on `minilm`, 300,000 rows in two shards on two hosts, target 0.95, beside a loop of searches none of which failed. The machine
+had a load of 70 to 120 on 32 cores. A topic is the nearest of 64 rows. The definition is trained on 40 topics. *Drift* adds the
+other 24 and asks only about those. *Retraction* removes all but 8. Each figure is of 400 queries that the cluster had not sampled.
+
+```sh
+GENPIN_VECTOR_SETS=PREFIX GENPIN_DOCUMENT_COUNT=300000 go test ./test/recall -v
+```
+
+With the mean as the only criterion:
+
+| Mean (5th percentile) | First definition | Drift | Retraction |
+|---|---|---|---|
+| No filter, at once | exact | 0.922 (0.70) | 0.982 (0.90) |
+| No filter, repaired | 0.954 (0.80) | 0.953 (0.80) | 0.946 (0.75) |
+| Efforts without and with a filter | 26, 36 | 32, 40 | 28, 36 |
