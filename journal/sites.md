@@ -48,6 +48,11 @@ A link's baseline is its shortest probe of the last 30 to 60 s, so neither load 
 that answers 200 ms later than that counts as cut. Timeouts follow the farthest member, which a group of three needs as soon
 as a nearer one fails. Raft's tick was half a round trip, and is a third: at 66 ms, half would make every election 30% slower.
 
+Members campaigned 50 ms apart, and the coordinators 25 ms, which is less than one way between the two surviving sites. In 20
+simulated losses of the leaders' site, the sequencer or a partition split its vote in 5, and the coordinators in 16. With a round
+trip more between the ranks, none did: appends pause for 0.84 to 0.97 s instead of up to 1.32, and default reads are above 250 ms
+for 0.19 s instead of up to 0.63.
+
 ## Lag
 
 The two existing limits became the two scales: 8 ms against the median at the same site, and 100 ms plus the site's round

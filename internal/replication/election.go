@@ -38,6 +38,8 @@ type electionState struct {
 	preferredLeader uint64
 	fitness         leadership.Fitness
 	maxReportAge    time.Duration
+	// roundTrip is that of HostConfig.Timing.
+	roundTrip time.Duration
 }
 
 // getRank orders the candidates: the preferred leader first, the last leader not counted, and last a member that is
@@ -80,13 +82,22 @@ func (m *member) resetElectionTimer() {
 	if m.failsOverQuickly {
 		timeoutTicks = (timeoutTicks + 1) / 2
 	}
-	m.election.campaignTick = m.tickCount + timeoutTicks<<shift
+	m.election.campaignTick = m.tickCount + timeoutTicks<<shift + m.getRankDelay()
+}
+
+// getRankDelay separates the campaigns of successive members by a further round trip. Between sites, the second would
+// otherwise begin before it has heard of the first, and split the vote.
+func (m *member) getRankDelay() (tickCount uint64) {
+	if m.election.roundTrip == 0 {
+		return 0
+	}
+	return m.getRank() * uint64((m.election.roundTrip+m.tickInterval-1)/m.tickInterval)
 }
 
 // scheduleEarlyCampaign skips the election timeout. It cannot depose a leader that a majority still
 // hears, because the campaign begins with a pre-vote.
 func (m *member) scheduleEarlyCampaign() {
-	m.election.campaignTick = m.tickCount + 1 + rankTicks*m.getRank()
+	m.election.campaignTick = m.tickCount + 1 + rankTicks*m.getRank() + m.getRankDelay()
 }
 
 // observeDisconnect reacts to the end of a peer's stream, which usually means that it has exited.

@@ -260,6 +260,7 @@ func (g *Group) publishOutput() {
 	g.logConfiguration(current)
 	m.election.fitness = g.host.getFitness()
 	m.tickInterval = g.host.getTickInterval()
+	m.election.roundTrip = g.host.config.Timing.GetRoundTrip()
 	m.election.maxReportAge = g.host.linkReport.Load().maxAge
 	for _, outgoing := range m.outgoing {
 		if l := g.host.links[outgoing.to].Load(); l != nil {

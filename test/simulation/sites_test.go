@@ -137,6 +137,8 @@ func TestLossOfEachSite(t *testing.T) {
 			runAtSites(t, simulation.Options{}, simulation.SiteRoundTrips, func(c *simulation.Cluster) {
 				require.Equal(c.T, "site-0", findLeaderSite(c))
 				others := slices.Delete(slices.Clone(allSites), index, index+1)
+				getTerm := func(group string) uint64 { return waitForGroupLeader(c, group, "", 3*time.Second).term }
+				initialTerms := map[string]uint64{"coordinator": getTerm("coordinator"), "sequencer": getTerm("sequencer")}
 				var since time.Time
 				load := recordSiteLoad(c, time.Second, others, func() {
 					time.Sleep(time.Second)
@@ -144,6 +146,9 @@ func TestLossOfEachSite(t *testing.T) {
 					since = time.Now().Add(2 * time.Second)
 					time.Sleep(7 * time.Second)
 				})
+				for group, term := range initialTerms {
+					require.LessOrEqual(c.T, getTerm(group), term+1, "the vote of the %s group was split", group)
+				}
 				for _, site := range others {
 					load.requireAvailability(site)
 					load.requireReadLatencies(site, since, simulation.SiteRoundTrips[(index+1)%3][(index+2)%3])
