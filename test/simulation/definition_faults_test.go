@@ -65,6 +65,7 @@ func TestDefinitionsChangeUnderRandomFaults(t *testing.T) {
 						s.WaitUntilServing("all")
 					}
 					s.waitForCalibration(0.5)
+					s.WaitForOutput("status", "", "vector (default)  0.5")
 				})
 				activationCount := 0
 				for _, name := range s.ListNodes("document") {
