@@ -111,7 +111,8 @@ func formatOperand(value reflect.Value) (string, genpinv1.ValueType) {
 // refuses the answer of a gateway that has ignored it.
 func requireAppliedPredicates(request *genpinv1.GetContextRequest, callback EncodedReadCallback) EncodedReadCallback {
 	isPlainWalk := len(request.GetWalk().GetFilters()) == 0 && len(request.GetWalk().GetReverseHops()) == 0
-	isPlainSearch := request.GetDocuments().GetPredicate() == nil && request.GetDocuments().GetVectorName() == ""
+	query := request.GetDocuments()
+	isPlainSearch := query.GetPredicate() == nil && query.GetVectorName() == "" && query.GetText() == ""
 	if isPlainWalk && isPlainSearch {
 		return callback
 	}
@@ -122,7 +123,7 @@ func requireAppliedPredicates(request *genpinv1.GetContextRequest, callback Enco
 		}
 		if err == nil && !isApplied {
 			callback(nil, apierror.New(apierror.UpgradeIncomplete,
-				"the gateway has ignored the request's predicates, reverse hops or vector_name; upgrade every gateway"))
+				"the gateway has ignored the request's predicates, reverse hops, vector_name or text; upgrade every gateway"))
 			return
 		}
 		callback(encodedResponse, err)

@@ -82,7 +82,9 @@ type SearchResult struct {
 	InvalidDocumentCount uint64
 	// MissingVectorCount is the number of its other shared documents that have no usable vector of the query's name.
 	MissingVectorCount uint64
-	Err                error
+	// KeywordWeights is nil, except in the built-in engines' results for a query with a text.
+	KeywordWeights *genpinv1.KeywordWeights
+	Err            error
 	// Release is optional. The replica calls it at most once, after its last use of Hits, so that their memory can be reused.
 	Release func()
 }

@@ -85,11 +85,14 @@ func (t *contextTool) buildRequest(ctx context.Context, input toolInput) (*genpi
 	if input.OwnDocuments {
 		request.Documents.Owner = &genpinv1.EntityReference{Id: input.ID, Key: flags.entities.key}
 	}
-	if input.Search == "" {
+	if !input.isSearch() {
 		return request, nil
 	}
 	if request.Documents.Predicate, err = parseOptionalPredicate("where", input.Where); err != nil {
 		return nil, err
+	}
+	if input.Search == "" {
+		return request, nil
 	}
 	if t.embedder == nil {
 		return nil, errors.New("search is unavailable, because the server has no --embedding-url")
@@ -105,6 +108,9 @@ func (t *contextTool) buildRequest(ctx context.Context, input toolInput) (*genpi
 func getAdvice(failure *apierror.Error) string {
 	if strings.HasPrefix(failure.Metadata[apierror.KeyField], "documents.vector") {
 		return "The server's embedding model does not fit the documents. Searches fail until an operator acts."
+	}
+	if failure.Metadata[apierror.KeyField] == "documents.text" && failure.Reason == apierror.InvalidArgument {
+		return "This cluster has no keyword index. Call again without keywords."
 	}
 	switch failure.Reason {
 	case apierror.LeaseExpired, apierror.HistoryMismatch:

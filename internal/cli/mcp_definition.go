@@ -43,14 +43,13 @@ func (t *contextTool) buildDefinition() (*mcp.Tool, error) {
 	properties["turn"].MinLength = new(1)
 	properties["turn"].MaxLength = new(maxTurnNameLength)
 	properties["search"].MaxLength = new(maxSearchLength)
+	properties["keywords"].MaxLength = new(maxSearchLength)
 	properties["document_ids"].MaxItems = new(maxToolDocumentCount)
 	properties["k"].Maximum = new(float64(maxToolDocumentCount))
 
-	description := toolDescription
-	if t.embedder != nil {
-		description += searchDescription
-	} else {
-		description += "\nThis server cannot search: do not pass search, where or k."
+	description := toolDescription + searchDescription
+	if t.embedder == nil {
+		description += "\nThis server cannot search by meaning: do not pass search."
 	}
 	return &mcp.Tool{
 		Name:        contextToolName,

@@ -31,6 +31,7 @@ type toolInput struct {
 	Walk      []toolHop `json:"walk,omitempty"`
 	PageToken string    `json:"page_token,omitempty"`
 	Search    string    `json:"search,omitempty"`
+	Keywords  string    `json:"keywords,omitempty"`
 	Where     string    `json:"where,omitempty"`
 	K         uint32    `json:"k,omitempty"`
 	Exact     bool      `json:"exact,omitempty"`
@@ -56,6 +57,7 @@ var inputDescriptions = map[string]string{
 	"walk":          "The hops to follow from the entity, in order.",
 	"page_token":    "Continues a walk of this turn. Repeat its other arguments.",
 	"search":        "Finds the documents that are closest in meaning to this text.",
+	"keywords":      "Finds the documents with these words, such as an error code. It can be combined with search.",
 	"where":         "Predicate that the documents of the search must match.",
 	"k":             fmt.Sprintf("The number of documents to find. %d by default.", defaultToolDocumentCount),
 	"exact":         "Compare the search with every document. Slower, and rarely needed.",
@@ -63,12 +65,14 @@ var inputDescriptions = map[string]string{
 	"own_documents": "Include the documents that belong to the entity alone, such as summaries of conversations.",
 }
 
+func (input toolInput) isSearch() bool { return input.Search != "" || input.Keywords != "" }
+
 // convertToFlags returns the flags of "genpin read" that ask the same, except for the vector, the predicate
 // and the owner of the search.
 func (input toolInput) convertToFlags() (*readFlags, error) {
 	hasEntity := input.ID != "" || input.Key != ""
 	needsEntity := len(input.Groups) > 0 || len(input.Walk) > 0 || input.PageToken != "" || input.OwnDocuments
-	hasDocuments := input.Search != "" || len(input.DocumentIDs) > 0
+	hasDocuments := input.isSearch() || len(input.DocumentIDs) > 0
 	switch {
 	case input.ID != "" && input.Key != "":
 		return nil, errors.New("expected only one of id and key")
@@ -76,12 +80,12 @@ func (input toolInput) convertToFlags() (*readFlags, error) {
 		return nil, fmt.Errorf("key %.80q must have the form NAME=VALUE", input.Key)
 	case !hasEntity && needsEntity:
 		return nil, errors.New("groups, walk, page_token and own_documents need id or key")
-	case input.Search == "" && input.Where != "":
-		return nil, errors.New("where needs search")
+	case !input.isSearch() && input.Where != "":
+		return nil, errors.New("where needs search or keywords")
 	case input.Search == "" && input.Exact:
 		return nil, errors.New("exact needs search")
-	case input.Search != "" && len(input.DocumentIDs) > 0:
-		return nil, errors.New("expected only one of search and document_ids")
+	case input.isSearch() && len(input.DocumentIDs) > 0:
+		return nil, errors.New("expected only one of search and document_ids; keywords counts as a search")
 	case input.OwnDocuments && !hasDocuments:
 		return nil, errors.New("own_documents needs search or document_ids")
 	case !hasEntity && !hasDocuments:
@@ -115,7 +119,8 @@ func (input toolInput) convertToFlags() (*readFlags, error) {
 			flags.entities.hops = append(flags.entities.hops, uint(index+1))
 		}
 	}
-	if input.Search != "" {
+	if input.isSearch() {
+		flags.documents.Text = input.Keywords
 		flags.documents.K = cmp.Or(input.K, defaultToolDocumentCount)
 		flags.documents.Exact = input.Exact
 	}

@@ -61,7 +61,7 @@ func newReadCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{
 		Use:   "read [ID]",
 		Short: "Read features, a walk and documents from one generation",
-		Long:  "Read the features of ID, a walk from ID and the documents nearest to a vector, all from one published generation.",
+		Long:  "Read the features of ID, a walk from ID and the best documents for a vector or a text, all from one published generation.",
 		Example: `  genpin read customer-0 --walk has_contract,has_device --vector 1,0,0,0,0,0 --filter-from-walk model=2:model
   genpin read --request request.json --json`,
 		Args: cobra.MaximumNArgs(1),
@@ -95,6 +95,7 @@ func newReadCommand() *cobra.Command {
 	flags.StringVar(&options.walk.PageToken, "page-token", "", "continue the walk of an earlier read")
 	flags.StringVar(&options.vector, "vector", "", "query vector, as numbers separated by commas")
 	flags.StringVar(&options.documents.VectorName, "vector-name", "", "named vector to search (default: the vector that has no name)")
+	flags.StringVar(&options.documents.Text, "text", "", "words to search for, alone or with --vector; needs keywords in the schema")
 	flags.StringArrayVar(&options.documents.Ids, "document", nil, "id of a document to fetch, instead of a search; may be repeated")
 	flags.StringVar(&options.documents.OwnerId, "owner", "", "entity whose own documents are read with the shared ones")
 	flags.Uint32Var(&options.ownerHop, "owner-hop", 0, "instead of --owner: the node at this hop of the walk; 0 is ID, or the entity of --key")
@@ -161,7 +162,7 @@ func (f *readFlags) buildRequest(command *cobra.Command, id string) (*genpinv1.G
 	proto.Merge(request, fromFlags)
 	request.MaxStaleness = cmp.Or(fromFlags.MaxStaleness, request.MaxStaleness)
 	if request.Features == nil && request.Walk == nil && request.Documents == nil {
-		return nil, errors.New("nothing to read: expected an ID, --vector, --document or --request")
+		return nil, errors.New("nothing to read: expected an ID, --vector, --text, --document or --request")
 	}
 	return request, nil
 }

@@ -121,6 +121,9 @@ func writeSchema(writer io.Writer, schema *genpinv1.Schema) {
 	for _, vector := range schema.Vectors {
 		fmt.Fprintf(writer, "vector %s\t%s\n", quoteIfUnsafe(vector.Name), formatVector(vector))
 	}
+	if schema.Keywords != nil {
+		fmt.Fprintf(writer, "keywords\tsince generation %d\n", schema.Keywords.FirstGeneration)
+	}
 	var rows []string
 	for _, group := range schema.FeatureGroups {
 		for _, column := range group.Columns {

@@ -82,7 +82,7 @@ func (p PastStep) hasRested() bool { return p.Age >= restFactor*p.Duration }
 func Decide(observation Observation) Step {
 	for _, entry := range observation.Manifest.GetEntries() {
 		isKept := func(index IndexObservation) bool {
-			return index.Key == GetKey(entry) && index.RowCount >= MinRowCount/2
+			return index.Key == GetKey(entry) && (index.Key == KeywordsKey || index.RowCount >= MinRowCount/2)
 		}
 		if !slices.ContainsFunc(observation.Indexes, isKept) {
 			return Step{ActionRemove, GetKey(entry)}
@@ -107,6 +107,9 @@ func Decide(observation Observation) Step {
 // decide returns the action for one index. entry is nil if the manifest lacks it.
 func (o IndexObservation) decide(entry *genpinv1.IndexEntry, isMoving bool) Action {
 	canActivate := entry.GetStaged() != nil && o.IsStagedBuilt && !isMoving
+	if o.Key == KeywordsKey {
+		return o.decideStatistics(entry, canActivate)
+	}
 	switch {
 	case canActivate && (o.StagedCalibration == nil || o.StagedCalibration.TargetRecall != o.TargetRecall):
 		return ActionCalibrateStaged

@@ -16,6 +16,9 @@ type Key struct {
 	Name string
 }
 
+// KeywordsKey is the key of the keyword index.
+var KeywordsKey = Key{Kind: genpinv1.IndexKind_INDEX_KIND_KEYWORDS}
+
 // GetKey returns the index that entry describes.
 func GetKey(entry *genpinv1.IndexEntry) Key { return Key{entry.GetKind(), entry.GetName()} }
 
@@ -34,6 +37,9 @@ func ListRequirements(newest *genpinv1.Schema) (requirements []Requirement) {
 		if schema.IsApproximate(vector) {
 			requirements = append(requirements, Requirement{Key{genpinv1.IndexKind_INDEX_KIND_VECTOR, vector.Name}, vector.Recall})
 		}
+	}
+	if newest.GetKeywords() != nil {
+		requirements = append(requirements, Requirement{Key: KeywordsKey})
 	}
 	return requirements
 }

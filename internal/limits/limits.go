@@ -87,6 +87,9 @@ const (
 const (
 	DefaultK = 20
 	MaxK     = 1000
+	// MaxQueryTextBytes and MaxQueryTerms bound the text of a keyword search.
+	MaxQueryTextBytes = 16 << 10
+	MaxQueryTerms     = 256
 	// MaxEntities bounds the entities whose features one read returns.
 	MaxEntities         = 100
 	MaxFetchedDocuments = 1000

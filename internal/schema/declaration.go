@@ -62,6 +62,9 @@ func CheckFormat(addition *genpinv1.Schema, formatVersion uint32) error {
 	if len(addition.GetVectors()) > 0 {
 		return format.Require(formatVersion, format.V4, "adding named vectors")
 	}
+	if addition.GetKeywords() != nil {
+		return format.Require(formatVersion, format.V4, "adding keywords")
+	}
 	if field := FindRecallField(addition); field != "" {
 		return format.Require(formatVersion, format.V4, field)
 	}

@@ -47,6 +47,9 @@ func Stamp(previous, changed *genpinv1.Schema, generation uint64) {
 	for _, vector := range changed.Vectors[len(previous.GetVectors()):] {
 		vector.FirstGeneration = generation
 	}
+	if changed.Keywords != nil && previous.GetKeywords() == nil {
+		changed.Keywords.FirstGeneration = generation
+	}
 	stampRecalls(changed, generation)
 	for _, edgeType := range changed.EdgeTypes[len(previous.GetEdgeTypes()):] {
 		edgeType.FirstGeneration = generation
@@ -93,6 +96,9 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 	}
 	if documents := projected.Documents; documents != nil {
 		documents.Recall, documents.RecallChanges = projectRecall(documents.RecallChanges, generation)
+	}
+	if projected.Keywords.GetFirstGeneration() > generation {
+		projected.Keywords = nil
 	}
 	projected.Vectors = removeLater(projected.Vectors, generation)
 	for _, vector := range projected.Vectors {

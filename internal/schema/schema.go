@@ -133,6 +133,9 @@ func Extend(current, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
 	if err := extendDeclarations(result, addition); err != nil {
 		return nil, err
 	}
+	if addition.GetKeywords() != nil && result.Keywords == nil {
+		result.Keywords = &genpinv1.KeywordSchema{}
+	}
 	for i, restriction := range addition.GetFilterRestrictions() {
 		if err := extendRestrictions(result, restriction); err != nil {
 			return nil, err.WithFieldPrefix(fmt.Sprintf("filter_restrictions[%d].", i))

@@ -164,7 +164,7 @@ func (s *builtinStorage) Search(_ context.Context, searches []host.Search) {
 		}
 		search.Result = storekit.SearchResult{
 			Hits: result.Hits, InvalidDocumentCount: result.InvalidDocumentCount, MissingVectorCount: result.MissingVectorCount,
-			Err: result.Err, Release: result.Release,
+			KeywordWeights: result.KeywordWeights, Err: result.Err, Release: result.Release,
 		}
 		if result.FailedStore != nil {
 			search.FailedIndex = slices.Index(queries[queryIndex].Stores, result.FailedStore)

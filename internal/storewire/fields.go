@@ -65,6 +65,7 @@ const (
 	SearchPredicate             = 9
 	SearchVectorName            = 10
 	SearchExact                 = 11
+	SearchText                  = 13
 
 	LabelSetLabels       = 1
 	LabelSetName         = 2
@@ -79,6 +80,7 @@ const (
 	SearchResultHasAppliedPredicate  = 4
 	SearchResultMissingVectorCount   = 5
 	SearchResultHasAppliedVectorName = 6
+	SearchResultKeywordWeights       = 7
 
 	HitID         = 1
 	HitScore      = 2

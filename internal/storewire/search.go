@@ -29,6 +29,12 @@ func GetMissingVectorCount(encoded []byte) uint64 {
 	return findInteger(encoded, SearchResultMissingVectorCount)
 }
 
+// GetKeywordWeights returns the encoded keyword_weights of an encoded SearchResult, or nil.
+func GetKeywordWeights(encoded []byte) []byte {
+	weights, _ := findBytes(encoded, SearchResultKeywordWeights)
+	return weights
+}
+
 // HasAppliedVectorName returns the has_applied_vector_name of an encoded SearchResult.
 func HasAppliedVectorName(encoded []byte) bool {
 	return findInteger(encoded, SearchResultHasAppliedVectorName) != 0

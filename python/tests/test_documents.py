@@ -75,3 +75,15 @@ def test_recall_and_exact(client: genpin.Client) -> None:
         client.set_recall(0.9, "absent")
     client.drop_from_schema(vectors=["python-recall"])
     session.observe(producer.append([genpin.retract_document("recall-a")]))
+
+
+def test_text_finds_an_error_code_in_any_case(client: genpin.Client) -> None:
+    client.add_keywords()
+    session = client.session()
+    events = [genpin.put_document("code", "Error E-4012: locked"), genpin.put_document("parts", "Plan E costs 4012")]
+    session.observe(client.open_producer("keywords").append(events))
+    documents = session.get_context(documents=Documents(text="e-4012", k=2)).documents
+    assert [document.id for document in documents] == ["code", "parts"]
+    fused = session.get_context(documents=Documents([1, 0, 0, 0, 0, 0], text="e-4012", k=2)).documents
+    assert "code" in [document.id for document in fused]
+    assert fused[0].score == pytest.approx(1 / 61)

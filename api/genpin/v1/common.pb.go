@@ -281,6 +281,8 @@ type Schema struct {
 	UniqueKeys []*UniqueKeySchema `protobuf:"bytes,11,rep,name=unique_keys,json=uniqueKeys,proto3" json:"unique_keys,omitempty"`
 	// The named vectors of documents.
 	Vectors []*VectorSchema `protobuf:"bytes,13,rep,name=vectors,proto3" json:"vectors,omitempty"`
+	// Makes the hosts index the documents' texts, for DocumentQuery.text.
+	Keywords *KeywordSchema `protobuf:"bytes,14,opt,name=keywords,proto3" json:"keywords,omitempty"`
 	// The edge types that a walk can follow from target to source. It does not add to edge_types.
 	ReversibleEdgeTypes []*ReversibleEdgeType `protobuf:"bytes,20,rep,name=reversible_edge_types,json=reversibleEdgeTypes,proto3" json:"reversible_edge_types,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -387,11 +389,62 @@ func (x *Schema) GetVectors() []*VectorSchema {
 	return nil
 }
 
+func (x *Schema) GetKeywords() *KeywordSchema {
+	if x != nil {
+		return x.Keywords
+	}
+	return nil
+}
+
 func (x *Schema) GetReversibleEdgeTypes() []*ReversibleEdgeType {
 	if x != nil {
 		return x.ReversibleEdgeTypes
 	}
 	return nil
+}
+
+type KeywordSchema struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	FirstGeneration uint64                 `protobuf:"varint,1,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *KeywordSchema) Reset() {
+	*x = KeywordSchema{}
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeywordSchema) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeywordSchema) ProtoMessage() {}
+
+func (x *KeywordSchema) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeywordSchema.ProtoReflect.Descriptor instead.
+func (*KeywordSchema) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeywordSchema) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
 }
 
 // ReversibleEdgeType makes the cluster keep a reverse edge for each edge of one type, including those that exist.
@@ -407,7 +460,7 @@ type ReversibleEdgeType struct {
 
 func (x *ReversibleEdgeType) Reset() {
 	*x = ReversibleEdgeType{}
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +472,7 @@ func (x *ReversibleEdgeType) String() string {
 func (*ReversibleEdgeType) ProtoMessage() {}
 
 func (x *ReversibleEdgeType) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[2]
+	mi := &file_genpin_v1_common_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +485,7 @@ func (x *ReversibleEdgeType) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReversibleEdgeType.ProtoReflect.Descriptor instead.
 func (*ReversibleEdgeType) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{2}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReversibleEdgeType) GetName() string {
@@ -467,7 +520,7 @@ type UniqueKeySchema struct {
 
 func (x *UniqueKeySchema) Reset() {
 	*x = UniqueKeySchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -479,7 +532,7 @@ func (x *UniqueKeySchema) String() string {
 func (*UniqueKeySchema) ProtoMessage() {}
 
 func (x *UniqueKeySchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[3]
+	mi := &file_genpin_v1_common_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -492,7 +545,7 @@ func (x *UniqueKeySchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UniqueKeySchema.ProtoReflect.Descriptor instead.
 func (*UniqueKeySchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UniqueKeySchema) GetName() string {
@@ -519,7 +572,7 @@ type EdgeTypeSchema struct {
 
 func (x *EdgeTypeSchema) Reset() {
 	*x = EdgeTypeSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +584,7 @@ func (x *EdgeTypeSchema) String() string {
 func (*EdgeTypeSchema) ProtoMessage() {}
 
 func (x *EdgeTypeSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[4]
+	mi := &file_genpin_v1_common_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +597,7 @@ func (x *EdgeTypeSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EdgeTypeSchema.ProtoReflect.Descriptor instead.
 func (*EdgeTypeSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *EdgeTypeSchema) GetName() string {
@@ -572,7 +625,7 @@ type LabelSchema struct {
 
 func (x *LabelSchema) Reset() {
 	*x = LabelSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +637,7 @@ func (x *LabelSchema) String() string {
 func (*LabelSchema) ProtoMessage() {}
 
 func (x *LabelSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[5]
+	mi := &file_genpin_v1_common_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +650,7 @@ func (x *LabelSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSchema.ProtoReflect.Descriptor instead.
 func (*LabelSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LabelSchema) GetName() string {
@@ -634,7 +687,7 @@ type FilterRestriction struct {
 
 func (x *FilterRestriction) Reset() {
 	*x = FilterRestriction{}
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +699,7 @@ func (x *FilterRestriction) String() string {
 func (*FilterRestriction) ProtoMessage() {}
 
 func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[6]
+	mi := &file_genpin_v1_common_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +712,7 @@ func (x *FilterRestriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FilterRestriction.ProtoReflect.Descriptor instead.
 func (*FilterRestriction) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FilterRestriction) GetStream() string {
@@ -718,7 +771,7 @@ type FeatureGroupSchema struct {
 
 func (x *FeatureGroupSchema) Reset() {
 	*x = FeatureGroupSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[7]
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +783,7 @@ func (x *FeatureGroupSchema) String() string {
 func (*FeatureGroupSchema) ProtoMessage() {}
 
 func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[7]
+	mi := &file_genpin_v1_common_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +796,7 @@ func (x *FeatureGroupSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FeatureGroupSchema.ProtoReflect.Descriptor instead.
 func (*FeatureGroupSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FeatureGroupSchema) GetName() string {
@@ -788,7 +841,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +853,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[8]
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +866,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Column) GetName() string {
@@ -860,7 +913,7 @@ type DocumentSchema struct {
 
 func (x *DocumentSchema) Reset() {
 	*x = DocumentSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +925,7 @@ func (x *DocumentSchema) String() string {
 func (*DocumentSchema) ProtoMessage() {}
 
 func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -885,7 +938,7 @@ func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentSchema.ProtoReflect.Descriptor instead.
 func (*DocumentSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DocumentSchema) GetDimension() uint32 {
@@ -949,7 +1002,7 @@ type VectorSchema struct {
 
 func (x *VectorSchema) Reset() {
 	*x = VectorSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -961,7 +1014,7 @@ func (x *VectorSchema) String() string {
 func (*VectorSchema) ProtoMessage() {}
 
 func (x *VectorSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -974,7 +1027,7 @@ func (x *VectorSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VectorSchema.ProtoReflect.Descriptor instead.
 func (*VectorSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *VectorSchema) GetName() string {
@@ -1036,7 +1089,7 @@ type RecallChange struct {
 
 func (x *RecallChange) Reset() {
 	*x = RecallChange{}
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1101,7 @@ func (x *RecallChange) String() string {
 func (*RecallChange) ProtoMessage() {}
 
 func (x *RecallChange) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1114,7 @@ func (x *RecallChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallChange.ProtoReflect.Descriptor instead.
 func (*RecallChange) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RecallChange) GetRecall() float64 {
@@ -1091,7 +1144,7 @@ type DropFromSchemaRequest struct {
 
 func (x *DropFromSchemaRequest) Reset() {
 	*x = DropFromSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1156,7 @@ func (x *DropFromSchemaRequest) String() string {
 func (*DropFromSchemaRequest) ProtoMessage() {}
 
 func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1169,7 @@ func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropFromSchemaRequest.ProtoReflect.Descriptor instead.
 func (*DropFromSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DropFromSchemaRequest) GetFeatureGroups() []string {
@@ -1157,7 +1210,7 @@ type ColumnReference struct {
 
 func (x *ColumnReference) Reset() {
 	*x = ColumnReference{}
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1222,7 @@ func (x *ColumnReference) String() string {
 func (*ColumnReference) ProtoMessage() {}
 
 func (x *ColumnReference) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1235,7 @@ func (x *ColumnReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnReference.ProtoReflect.Descriptor instead.
 func (*ColumnReference) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ColumnReference) GetGroup() string {
@@ -1214,7 +1267,7 @@ type GetSchemaRequest struct {
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1226,7 +1279,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1239,7 +1292,7 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetSchemaRequest) GetGeneration() uint64 {
@@ -1274,7 +1327,7 @@ type PublicationBlocker struct {
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1339,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1352,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -1352,7 +1405,7 @@ type WriteSet struct {
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[16]
+	mi := &file_genpin_v1_common_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1364,7 +1417,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[16]
+	mi := &file_genpin_v1_common_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1377,7 +1430,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -1433,7 +1486,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[17]
+	mi := &file_genpin_v1_common_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1498,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[17]
+	mi := &file_genpin_v1_common_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1511,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1513,7 +1566,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[18]
+	mi := &file_genpin_v1_common_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1578,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[18]
+	mi := &file_genpin_v1_common_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1591,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1560,7 +1613,7 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb7\x05\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
@@ -1574,8 +1627,11 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	" \x03(\v2\x16.genpin.v1.LabelSchemaR\x06labels\x12;\n" +
 	"\vunique_keys\x18\v \x03(\v2\x1a.genpin.v1.UniqueKeySchemaR\n" +
 	"uniqueKeys\x121\n" +
-	"\avectors\x18\r \x03(\v2\x17.genpin.v1.VectorSchemaR\avectors\x12Q\n" +
-	"\x15reversible_edge_types\x18\x14 \x03(\v2\x1d.genpin.v1.ReversibleEdgeTypeR\x13reversibleEdgeTypesJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\"\x84\x01\n" +
+	"\avectors\x18\r \x03(\v2\x17.genpin.v1.VectorSchemaR\avectors\x124\n" +
+	"\bkeywords\x18\x0e \x01(\v2\x18.genpin.v1.KeywordSchemaR\bkeywords\x12Q\n" +
+	"\x15reversible_edge_types\x18\x14 \x03(\v2\x1d.genpin.v1.ReversibleEdgeTypeR\x13reversibleEdgeTypesJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\":\n" +
+	"\rKeywordSchema\x12)\n" +
+	"\x10first_generation\x18\x01 \x01(\x04R\x0ffirstGeneration\"\x84\x01\n" +
 	"\x12ReversibleEdgeType\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x10first_generation\x18\x02 \x01(\x04R\x0ffirstGeneration\x12/\n" +
@@ -1696,60 +1752,62 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                    // 0: genpin.v1.Store
 	(ColumnType)(0),               // 1: genpin.v1.ColumnType
 	(Metric)(0),                   // 2: genpin.v1.Metric
 	(*Error)(nil),                 // 3: genpin.v1.Error
 	(*Schema)(nil),                // 4: genpin.v1.Schema
-	(*ReversibleEdgeType)(nil),    // 5: genpin.v1.ReversibleEdgeType
-	(*UniqueKeySchema)(nil),       // 6: genpin.v1.UniqueKeySchema
-	(*EdgeTypeSchema)(nil),        // 7: genpin.v1.EdgeTypeSchema
-	(*LabelSchema)(nil),           // 8: genpin.v1.LabelSchema
-	(*FilterRestriction)(nil),     // 9: genpin.v1.FilterRestriction
-	(*FeatureGroupSchema)(nil),    // 10: genpin.v1.FeatureGroupSchema
-	(*Column)(nil),                // 11: genpin.v1.Column
-	(*DocumentSchema)(nil),        // 12: genpin.v1.DocumentSchema
-	(*VectorSchema)(nil),          // 13: genpin.v1.VectorSchema
-	(*RecallChange)(nil),          // 14: genpin.v1.RecallChange
-	(*DropFromSchemaRequest)(nil), // 15: genpin.v1.DropFromSchemaRequest
-	(*ColumnReference)(nil),       // 16: genpin.v1.ColumnReference
-	(*GetSchemaRequest)(nil),      // 17: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil),    // 18: genpin.v1.PublicationBlocker
-	(*WriteSet)(nil),              // 19: genpin.v1.WriteSet
-	(*SourceState)(nil),           // 20: genpin.v1.SourceState
-	(*SourceList)(nil),            // 21: genpin.v1.SourceList
-	nil,                           // 22: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
+	(*KeywordSchema)(nil),         // 5: genpin.v1.KeywordSchema
+	(*ReversibleEdgeType)(nil),    // 6: genpin.v1.ReversibleEdgeType
+	(*UniqueKeySchema)(nil),       // 7: genpin.v1.UniqueKeySchema
+	(*EdgeTypeSchema)(nil),        // 8: genpin.v1.EdgeTypeSchema
+	(*LabelSchema)(nil),           // 9: genpin.v1.LabelSchema
+	(*FilterRestriction)(nil),     // 10: genpin.v1.FilterRestriction
+	(*FeatureGroupSchema)(nil),    // 11: genpin.v1.FeatureGroupSchema
+	(*Column)(nil),                // 12: genpin.v1.Column
+	(*DocumentSchema)(nil),        // 13: genpin.v1.DocumentSchema
+	(*VectorSchema)(nil),          // 14: genpin.v1.VectorSchema
+	(*RecallChange)(nil),          // 15: genpin.v1.RecallChange
+	(*DropFromSchemaRequest)(nil), // 16: genpin.v1.DropFromSchemaRequest
+	(*ColumnReference)(nil),       // 17: genpin.v1.ColumnReference
+	(*GetSchemaRequest)(nil),      // 18: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),    // 19: genpin.v1.PublicationBlocker
+	(*WriteSet)(nil),              // 20: genpin.v1.WriteSet
+	(*SourceState)(nil),           // 21: genpin.v1.SourceState
+	(*SourceList)(nil),            // 22: genpin.v1.SourceList
+	nil,                           // 23: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	22, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
-	10, // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
-	12, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
-	9,  // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
-	7,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
-	8,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
-	6,  // 6: genpin.v1.Schema.unique_keys:type_name -> genpin.v1.UniqueKeySchema
-	13, // 7: genpin.v1.Schema.vectors:type_name -> genpin.v1.VectorSchema
-	5,  // 8: genpin.v1.Schema.reversible_edge_types:type_name -> genpin.v1.ReversibleEdgeType
-	11, // 9: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
-	1,  // 10: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
-	2,  // 11: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	14, // 12: genpin.v1.DocumentSchema.recall_changes:type_name -> genpin.v1.RecallChange
-	2,  // 13: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
-	14, // 14: genpin.v1.VectorSchema.recall_changes:type_name -> genpin.v1.RecallChange
-	16, // 15: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
-	0,  // 16: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	23, // 17: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	19, // 18: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	23, // 19: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	20, // 20: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	23, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	11, // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
+	13, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
+	10, // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
+	8,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
+	9,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
+	7,  // 6: genpin.v1.Schema.unique_keys:type_name -> genpin.v1.UniqueKeySchema
+	14, // 7: genpin.v1.Schema.vectors:type_name -> genpin.v1.VectorSchema
+	5,  // 8: genpin.v1.Schema.keywords:type_name -> genpin.v1.KeywordSchema
+	6,  // 9: genpin.v1.Schema.reversible_edge_types:type_name -> genpin.v1.ReversibleEdgeType
+	12, // 10: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
+	1,  // 11: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
+	2,  // 12: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
+	15, // 13: genpin.v1.DocumentSchema.recall_changes:type_name -> genpin.v1.RecallChange
+	2,  // 14: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
+	15, // 15: genpin.v1.VectorSchema.recall_changes:type_name -> genpin.v1.RecallChange
+	17, // 16: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
+	0,  // 17: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	24, // 18: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	20, // 19: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	24, // 20: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	21, // 21: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1763,7 +1821,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,8 @@ type IndexKind int32
 const (
 	IndexKind_INDEX_KIND_UNSPECIFIED IndexKind = 0
 	IndexKind_INDEX_KIND_VECTOR      IndexKind = 1
+	// Its definition is the corpus statistics, and it has no calibration.
+	IndexKind_INDEX_KIND_KEYWORDS IndexKind = 2
 )
 
 // Enum value maps for IndexKind.
@@ -33,10 +35,12 @@ var (
 	IndexKind_name = map[int32]string{
 		0: "INDEX_KIND_UNSPECIFIED",
 		1: "INDEX_KIND_VECTOR",
+		2: "INDEX_KIND_KEYWORDS",
 	}
 	IndexKind_value = map[string]int32{
 		"INDEX_KIND_UNSPECIFIED": 0,
 		"INDEX_KIND_VECTOR":      1,
+		"INDEX_KIND_KEYWORDS":    2,
 	}
 )
 
@@ -1179,10 +1183,11 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"SampledRow\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12-\n" +
 	"\x12written_generation\x18\x02 \x01(\x04R\x11writtenGeneration\x125\n" +
-	"\bdocument\x18\x03 \x01(\v2\x19.genpin.v1.StoredDocumentR\bdocument*>\n" +
+	"\bdocument\x18\x03 \x01(\v2\x19.genpin.v1.StoredDocumentR\bdocument*W\n" +
 	"\tIndexKind\x12\x1a\n" +
 	"\x16INDEX_KIND_UNSPECIFIED\x10\x00\x12\x15\n" +
-	"\x11INDEX_KIND_VECTOR\x10\x01*\xb9\x01\n" +
+	"\x11INDEX_KIND_VECTOR\x10\x01\x12\x17\n" +
+	"\x13INDEX_KIND_KEYWORDS\x10\x02*\xb9\x01\n" +
 	"\n" +
 	"QueryClass\x12\x1b\n" +
 	"\x17QUERY_CLASS_UNSPECIFIED\x10\x00\x12\x16\n" +

@@ -928,7 +928,10 @@ type DocumentQuery struct {
 	// Instead of owner_id. A key or a hop that gives no entity adds no documents, and a hop that gives several is refused.
 	Owner *EntityReference `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	// Returns the exact top k, although the vector has a recall in the schema.
-	Exact         bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
+	Exact bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
+	// Needs Schema.keywords. Alone, it ranks the documents that have any of its words by BM25. With vector, the score is
+	// the sum of 1 / (60 + rank) over the top k of both rankings.
+	Text          string `protobuf:"bytes,11,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1031,6 +1034,13 @@ func (x *DocumentQuery) GetExact() bool {
 		return x.Exact
 	}
 	return false
+}
+
+func (x *DocumentQuery) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
 }
 
 // LabelFilter matches a document that has the label "name=value" for any of the values.
@@ -1171,7 +1181,7 @@ type GetContextResponse struct {
 	Documents []*Document `protobuf:"bytes,9,rep,name=documents,proto3" json:"documents,omitempty"`
 	// The documents that are marked as invalid at this generation, whatever the filters. The search has skipped them.
 	InvalidDocumentCount uint64 `protobuf:"varint,10,opt,name=invalid_document_count,json=invalidDocumentCount,proto3" json:"invalid_document_count,omitempty"`
-	// Set if the request has a Predicate, reverse_hops or a vector_name. Discard a response that lacks it then: a gateway
+	// Set if the request has a Predicate, reverse_hops, a vector_name or a text. Discard a response that lacks it then: a gateway
 	// of release 1f8b8a7 ignores them.
 	HasAppliedPredicates bool `protobuf:"varint,11,opt,name=has_applied_predicates,json=hasAppliedPredicates,proto3" json:"has_applied_predicates,omitempty"`
 	// The distinct unique keys of the request: those of features in their order, then that of walk, then that of documents.
@@ -2218,7 +2228,7 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\boperator\x18\x06 \x01(\x0e2\x13.genpin.v1.OperatorR\boperator\x12(\n" +
 	"\x04type\x18\a \x01(\x0e2\x14.genpin.v1.ValueTypeR\x04type\x12\x16\n" +
 	"\x06values\x18\b \x03(\tR\x06values\x124\n" +
-	"\tfrom_walk\x18\t \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"\xce\x02\n" +
+	"\tfrom_walk\x18\t \x01(\v2\x17.genpin.v1.WalkPropertyR\bfromWalk\"\xe2\x02\n" +
 	"\rDocumentQuery\x12\x16\n" +
 	"\x06vector\x18\x01 \x03(\x02R\x06vector\x12\f\n" +
 	"\x01k\x18\x02 \x01(\rR\x01k\x120\n" +
@@ -2231,7 +2241,8 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\bowner_id\x18\b \x01(\tR\aownerId\x120\n" +
 	"\x05owner\x18\t \x01(\v2\x1a.genpin.v1.EntityReferenceR\x05owner\x12\x14\n" +
 	"\x05exact\x18\n" +
-	" \x01(\bR\x05exact\"o\n" +
+	" \x01(\bR\x05exact\x12\x12\n" +
+	"\x04text\x18\v \x01(\tR\x04text\"o\n" +
 	"\vLabelFilter\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\x124\n" +

@@ -1126,7 +1126,9 @@ type SearchQuery struct {
 	// Ignores the definition that the IndexManifest of generation has for the vector.
 	Exact bool `protobuf:"varint,11,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Only the index controller sets it.
-	Trial         *SearchTrial `protobuf:"bytes,12,opt,name=trial,proto3" json:"trial,omitempty"`
+	Trial *SearchTrial `protobuf:"bytes,12,opt,name=trial,proto3" json:"trial,omitempty"`
+	// Instead of vector: ranks by BM25. Only the built-in engines can.
+	Text          string `protobuf:"bytes,13,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1245,6 +1247,66 @@ func (x *SearchQuery) GetTrial() *SearchTrial {
 	return nil
 }
 
+func (x *SearchQuery) GetText() string {
+	if x != nil {
+		return x.Text
+	}
+	return ""
+}
+
+// KeywordWeights are the corpus statistics by which a text has ranked. The gateway scores own documents with them.
+type KeywordWeights struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AverageLength float32                `protobuf:"fixed32,1,opt,name=average_length,json=averageLength,proto3" json:"average_length,omitempty"`
+	Terms         []float32              `protobuf:"fixed32,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeywordWeights) Reset() {
+	*x = KeywordWeights{}
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeywordWeights) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeywordWeights) ProtoMessage() {}
+
+func (x *KeywordWeights) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeywordWeights.ProtoReflect.Descriptor instead.
+func (*KeywordWeights) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *KeywordWeights) GetAverageLength() float32 {
+	if x != nil {
+		return x.AverageLength
+	}
+	return 0
+}
+
+func (x *KeywordWeights) GetTerms() []float32 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 // SearchTrial ranks with a definition of the generation's IndexManifest, which may be a staged one, at any effort.
 type SearchTrial struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1257,7 +1319,7 @@ type SearchTrial struct {
 
 func (x *SearchTrial) Reset() {
 	*x = SearchTrial{}
-	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	mi := &file_genpin_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1331,7 @@ func (x *SearchTrial) String() string {
 func (*SearchTrial) ProtoMessage() {}
 
 func (x *SearchTrial) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[15]
+	mi := &file_genpin_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1344,7 @@ func (x *SearchTrial) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchTrial.ProtoReflect.Descriptor instead.
 func (*SearchTrial) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SearchTrial) GetDefinitionId() uint64 {
@@ -1312,7 +1374,7 @@ type LabelSet struct {
 
 func (x *LabelSet) Reset() {
 	*x = LabelSet{}
-	mi := &file_genpin_v1_store_proto_msgTypes[16]
+	mi := &file_genpin_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1324,7 +1386,7 @@ func (x *LabelSet) String() string {
 func (*LabelSet) ProtoMessage() {}
 
 func (x *LabelSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[16]
+	mi := &file_genpin_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1337,7 +1399,7 @@ func (x *LabelSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LabelSet.ProtoReflect.Descriptor instead.
 func (*LabelSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LabelSet) GetLabels() []string {
@@ -1374,13 +1436,15 @@ type SearchResult struct {
 	MissingVectorCount uint64 `protobuf:"varint,5,opt,name=missing_vector_count,json=missingVectorCount,proto3" json:"missing_vector_count,omitempty"`
 	// Set if the query has a vector_name. A read fails with CAPABILITY_MISSING if the result lacks it.
 	HasAppliedVectorName bool `protobuf:"varint,6,opt,name=has_applied_vector_name,json=hasAppliedVectorName,proto3" json:"has_applied_vector_name,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set if the query has a text. A read fails with CAPABILITY_MISSING if the result lacks it.
+	KeywordWeights *KeywordWeights `protobuf:"bytes,7,opt,name=keyword_weights,json=keywordWeights,proto3" json:"keyword_weights,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SearchResult) Reset() {
 	*x = SearchResult{}
-	mi := &file_genpin_v1_store_proto_msgTypes[17]
+	mi := &file_genpin_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1456,7 @@ func (x *SearchResult) String() string {
 func (*SearchResult) ProtoMessage() {}
 
 func (x *SearchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[17]
+	mi := &file_genpin_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1469,7 @@ func (x *SearchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResult.ProtoReflect.Descriptor instead.
 func (*SearchResult) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SearchResult) GetHits() []*SearchHit {
@@ -1450,6 +1514,13 @@ func (x *SearchResult) GetHasAppliedVectorName() bool {
 	return false
 }
 
+func (x *SearchResult) GetKeywordWeights() *KeywordWeights {
+	if x != nil {
+		return x.KeywordWeights
+	}
+	return nil
+}
+
 type SearchHit struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1466,7 +1537,7 @@ type SearchHit struct {
 
 func (x *SearchHit) Reset() {
 	*x = SearchHit{}
-	mi := &file_genpin_v1_store_proto_msgTypes[18]
+	mi := &file_genpin_v1_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1549,7 @@ func (x *SearchHit) String() string {
 func (*SearchHit) ProtoMessage() {}
 
 func (x *SearchHit) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[18]
+	mi := &file_genpin_v1_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1562,7 @@ func (x *SearchHit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchHit.ProtoReflect.Descriptor instead.
 func (*SearchHit) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SearchHit) GetId() []byte {
@@ -1544,7 +1615,7 @@ type StoredDocument struct {
 
 func (x *StoredDocument) Reset() {
 	*x = StoredDocument{}
-	mi := &file_genpin_v1_store_proto_msgTypes[19]
+	mi := &file_genpin_v1_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1556,7 +1627,7 @@ func (x *StoredDocument) String() string {
 func (*StoredDocument) ProtoMessage() {}
 
 func (x *StoredDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[19]
+	mi := &file_genpin_v1_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1569,7 +1640,7 @@ func (x *StoredDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredDocument.ProtoReflect.Descriptor instead.
 func (*StoredDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StoredDocument) GetLabels() []string {
@@ -1612,7 +1683,7 @@ type StoredVector struct {
 
 func (x *StoredVector) Reset() {
 	*x = StoredVector{}
-	mi := &file_genpin_v1_store_proto_msgTypes[20]
+	mi := &file_genpin_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1624,7 +1695,7 @@ func (x *StoredVector) String() string {
 func (*StoredVector) ProtoMessage() {}
 
 func (x *StoredVector) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_store_proto_msgTypes[20]
+	mi := &file_genpin_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1637,7 +1708,7 @@ func (x *StoredVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredVector.ProtoReflect.Descriptor instead.
 func (*StoredVector) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_genpin_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoredVector) GetTextSha256() []byte {
@@ -1757,7 +1828,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x12scanned_through_id\x18\n" +
 	" \x01(\fR\x10scannedThroughId\x12#\n" +
 	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
-	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xb9\x03\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xcd\x03\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1774,21 +1845,26 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	" \x01(\tR\n" +
 	"vectorName\x12\x14\n" +
 	"\x05exact\x18\v \x01(\bR\x05exact\x12,\n" +
-	"\x05trial\x18\f \x01(\v2\x16.genpin.v1.SearchTrialR\x05trial\"J\n" +
+	"\x05trial\x18\f \x01(\v2\x16.genpin.v1.SearchTrialR\x05trial\x12\x12\n" +
+	"\x04text\x18\r \x01(\tR\x04text\"M\n" +
+	"\x0eKeywordWeights\x12%\n" +
+	"\x0eaverage_length\x18\x01 \x01(\x02R\raverageLength\x12\x14\n" +
+	"\x05terms\x18\x02 \x03(\x02R\x05terms\"J\n" +
 	"\vSearchTrial\x12#\n" +
 	"\rdefinition_id\x18\x01 \x01(\x06R\fdefinitionId\x12\x16\n" +
 	"\x06effort\x18\x02 \x01(\rR\x06effort\"[\n" +
 	"\bLabelSet\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
-	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\xb3\x02\n" +
+	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\xf7\x02\n" +
 	"\fSearchResult\x12(\n" +
 	"\x04hits\x18\x01 \x03(\v2\x14.genpin.v1.SearchHitR\x04hits\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.genpin.v1.ErrorR\x05error\x124\n" +
 	"\x16invalid_document_count\x18\x03 \x01(\x04R\x14invalidDocumentCount\x122\n" +
 	"\x15has_applied_predicate\x18\x04 \x01(\bR\x13hasAppliedPredicate\x120\n" +
 	"\x14missing_vector_count\x18\x05 \x01(\x04R\x12missingVectorCount\x125\n" +
-	"\x17has_applied_vector_name\x18\x06 \x01(\bR\x14hasAppliedVectorName\"\xa9\x01\n" +
+	"\x17has_applied_vector_name\x18\x06 \x01(\bR\x14hasAppliedVectorName\x12B\n" +
+	"\x0fkeyword_weights\x18\a \x01(\v2\x19.genpin.v1.KeywordWeightsR\x0ekeywordWeights\"\xa9\x01\n" +
 	"\tSearchHit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x02R\x05score\x12-\n" +
@@ -1826,7 +1902,7 @@ func file_genpin_v1_store_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_store_proto_rawDescData
 }
 
-var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_genpin_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_genpin_v1_store_proto_goTypes = []any{
 	(*ListShardsRequest)(nil),  // 0: genpin.v1.ListShardsRequest
 	(*ListShardsResponse)(nil), // 1: genpin.v1.ListShardsResponse
@@ -1843,54 +1919,56 @@ var file_genpin_v1_store_proto_goTypes = []any{
 	(*HostWalkProgress)(nil),   // 12: genpin.v1.HostWalkProgress
 	(*HostWalkVertex)(nil),     // 13: genpin.v1.HostWalkVertex
 	(*SearchQuery)(nil),        // 14: genpin.v1.SearchQuery
-	(*SearchTrial)(nil),        // 15: genpin.v1.SearchTrial
-	(*LabelSet)(nil),           // 16: genpin.v1.LabelSet
-	(*SearchResult)(nil),       // 17: genpin.v1.SearchResult
-	(*SearchHit)(nil),          // 18: genpin.v1.SearchHit
-	(*StoredDocument)(nil),     // 19: genpin.v1.StoredDocument
-	(*StoredVector)(nil),       // 20: genpin.v1.StoredVector
-	(Store)(0),                 // 21: genpin.v1.Store
-	(*Error)(nil),              // 22: genpin.v1.Error
-	(*HopFilter)(nil),          // 23: genpin.v1.HopFilter
-	(*Predicate)(nil),          // 24: genpin.v1.Predicate
-	(*structpb.Struct)(nil),    // 25: google.protobuf.Struct
-	(*GetSchemaRequest)(nil),   // 26: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),             // 27: genpin.v1.Schema
+	(*KeywordWeights)(nil),     // 15: genpin.v1.KeywordWeights
+	(*SearchTrial)(nil),        // 16: genpin.v1.SearchTrial
+	(*LabelSet)(nil),           // 17: genpin.v1.LabelSet
+	(*SearchResult)(nil),       // 18: genpin.v1.SearchResult
+	(*SearchHit)(nil),          // 19: genpin.v1.SearchHit
+	(*StoredDocument)(nil),     // 20: genpin.v1.StoredDocument
+	(*StoredVector)(nil),       // 21: genpin.v1.StoredVector
+	(Store)(0),                 // 22: genpin.v1.Store
+	(*Error)(nil),              // 23: genpin.v1.Error
+	(*HopFilter)(nil),          // 24: genpin.v1.HopFilter
+	(*Predicate)(nil),          // 25: genpin.v1.Predicate
+	(*structpb.Struct)(nil),    // 26: google.protobuf.Struct
+	(*GetSchemaRequest)(nil),   // 27: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),             // 28: genpin.v1.Schema
 }
 var file_genpin_v1_store_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.StoreReadRequest.lookups:type_name -> genpin.v1.Lookup
 	14, // 1: genpin.v1.StoreReadRequest.searches:type_name -> genpin.v1.SearchQuery
 	8,  // 2: genpin.v1.StoreReadRequest.walks:type_name -> genpin.v1.HostWalk
 	6,  // 3: genpin.v1.StoreReadResponse.lookups:type_name -> genpin.v1.LookupResult
-	17, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
+	18, // 4: genpin.v1.StoreReadResponse.searches:type_name -> genpin.v1.SearchResult
 	10, // 5: genpin.v1.StoreReadResponse.walks:type_name -> genpin.v1.HostWalkResult
-	21, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
+	22, // 6: genpin.v1.StoreReadResponse.store:type_name -> genpin.v1.Store
 	4,  // 7: genpin.v1.StoreReadResponse.schemas:type_name -> genpin.v1.GenerationSchema
 	7,  // 8: genpin.v1.LookupResult.rows:type_name -> genpin.v1.Row
-	22, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
+	23, // 9: genpin.v1.LookupResult.error:type_name -> genpin.v1.Error
 	9,  // 10: genpin.v1.HostWalk.collectors:type_name -> genpin.v1.HostWalkCollector
-	23, // 11: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
-	22, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
+	24, // 11: genpin.v1.HostWalk.filters:type_name -> genpin.v1.HopFilter
+	23, // 12: genpin.v1.HostWalkResult.error:type_name -> genpin.v1.Error
 	11, // 13: genpin.v1.HostWalkResult.collected:type_name -> genpin.v1.HostWalkValues
 	12, // 14: genpin.v1.HostWalkResult.progress:type_name -> genpin.v1.HostWalkProgress
 	13, // 15: genpin.v1.HostWalkProgress.vertices:type_name -> genpin.v1.HostWalkVertex
-	16, // 16: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
-	24, // 17: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
-	15, // 18: genpin.v1.SearchQuery.trial:type_name -> genpin.v1.SearchTrial
-	18, // 19: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
-	22, // 20: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
-	25, // 21: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
-	2,  // 22: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
-	26, // 23: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	0,  // 24: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
-	3,  // 25: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
-	27, // 26: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
-	1,  // 27: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
-	25, // [25:28] is the sub-list for method output_type
-	22, // [22:25] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 16: genpin.v1.SearchQuery.filters:type_name -> genpin.v1.LabelSet
+	25, // 17: genpin.v1.SearchQuery.predicate:type_name -> genpin.v1.Predicate
+	16, // 18: genpin.v1.SearchQuery.trial:type_name -> genpin.v1.SearchTrial
+	19, // 19: genpin.v1.SearchResult.hits:type_name -> genpin.v1.SearchHit
+	23, // 20: genpin.v1.SearchResult.error:type_name -> genpin.v1.Error
+	15, // 21: genpin.v1.SearchResult.keyword_weights:type_name -> genpin.v1.KeywordWeights
+	26, // 22: genpin.v1.StoredDocument.properties:type_name -> google.protobuf.Struct
+	2,  // 23: genpin.v1.StoreService.Read:input_type -> genpin.v1.StoreReadRequest
+	27, // 24: genpin.v1.StoreService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	0,  // 25: genpin.v1.StoreService.ListShards:input_type -> genpin.v1.ListShardsRequest
+	3,  // 26: genpin.v1.StoreService.Read:output_type -> genpin.v1.StoreReadResponse
+	28, // 27: genpin.v1.StoreService.GetSchema:output_type -> genpin.v1.Schema
+	1,  // 28: genpin.v1.StoreService.ListShards:output_type -> genpin.v1.ListShardsResponse
+	26, // [26:29] is the sub-list for method output_type
+	23, // [23:26] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_store_proto_init() }
@@ -1900,14 +1978,14 @@ func file_genpin_v1_store_proto_init() {
 	}
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_read_proto_init()
-	file_genpin_v1_store_proto_msgTypes[18].OneofWrappers = []any{}
+	file_genpin_v1_store_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_store_proto_rawDesc), len(file_genpin_v1_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

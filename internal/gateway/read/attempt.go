@@ -154,7 +154,7 @@ func (r *Read) estimateRequestWork() int {
 	const hitWorkBytes = 4 << 10
 	const filterValueWorkBytes = 1 << 10
 	workBytes := len(r.encoded) + (int(r.documentQuery.K)+len(r.documentQuery.Ids))*hitWorkBytes
-	workBytes += r.predicateSizes.GetValueCount() * filterValueWorkBytes
+	workBytes += (r.predicateSizes.GetValueCount() + len(r.terms)) * filterValueWorkBytes
 	for _, filter := range r.documentQuery.Filters {
 		workBytes += len(filter.Values) * filterValueWorkBytes
 	}
@@ -181,7 +181,7 @@ func (r *Read) AddResult(query Query, result []byte) *apierror.Error {
 		return err
 	}
 	if query.part == searchPart {
-		return r.addSearchResult(result)
+		return r.addSearchResult(int(query.index), result)
 	}
 	if query.index == hostWalkIndex {
 		return r.addHostWalk(query.part, result)

@@ -27,14 +27,19 @@ var errVectorNameIgnored = apierror.New(apierror.CapabilityMissing,
 	"documents.vector_name needs the capability named_vectors, which a replica of the document store lacks").
 	With(apierror.KeyStore, "document").With(apierror.KeyField, "documents.vector_name")
 
+var errTextIgnored = apierror.New(apierror.CapabilityMissing, "documents.text needs a built-in engine in the document store").
+	With(apierror.KeyStore, "document").With(apierror.KeyField, "documents.text")
+
 // documents is the state of a read's search.
 type documents struct {
-	// results holds the encoded results of the search, and resultEnds the end of each.
+	// results holds the encoded results of the searches, and resultEnds the end of each.
 	results    []byte
-	resultEnds []int
-	// hits and entries describe the answer's documents in order. They alias results.
-	hits    []hit
-	entries []cache.Entry
+	resultEnds []resultEnd
+	// hits and entries describe the answer's documents in order. They alias results. Before combineRankings they have
+	// vectorHitCount hits of the vector ranking, and then those of the keyword ranking.
+	vectorHitCount int
+	hits           []hit
+	entries        []cache.Entry
 	// nextIndex is the first entry whose body has been neither accepted nor requested.
 	nextIndex int
 	bodyBytes int
@@ -49,6 +54,8 @@ type documents struct {
 	// uncachedBodies holds the bodies that must not enter the cache, such as those without their text.
 	uncachedBodies []byte
 }
+
+type resultEnd struct{ offset, ranking int }
 
 type hit struct {
 	score float32
@@ -92,15 +99,8 @@ func (r *Read) startDocuments() *apierror.Error {
 func (r *Read) startSearch() {
 	query := &r.documentQuery
 	search := wire.AppendVarint(r.workspace.message[:0], storewire.SearchGeneration, r.Generation)
-	search = wire.AppendBytes(search, storewire.SearchVector, getVectorBytes(query.Vector))
 	search = wire.AppendVarint(search, storewire.SearchK, uint64(query.K))
 	search = r.appendPredicate(r.appendFilters(search))
-	if query.VectorName != "" {
-		search = wire.AppendBytes(search, storewire.SearchVectorName, query.VectorName)
-	}
-	if query.Exact {
-		search = wire.AppendVarint(search, storewire.SearchExact, 1)
-	}
 	if r.documents.ownerID != "" {
 		r.startOwnScans(search)
 	}
@@ -111,8 +111,24 @@ func (r *Read) startSearch() {
 		valuesAfter := max(r.Generation, recentGenerationCount+1) - recentGenerationCount
 		search = wire.AppendVarint(search, storewire.SearchValuesAfterGeneration, valuesAfter)
 	}
-	r.pendingCounts[searchPart] = int32(r.stores.AddSearch(Query{part: searchPart}, search))
+	if r.hasRanking(keywordRanking) {
+		r.addSearch(keywordRanking, wire.AppendBytes(search, storewire.SearchText, query.Text))
+	}
+	if r.hasRanking(vectorRanking) {
+		search = wire.AppendBytes(search, storewire.SearchVector, getVectorBytes(query.Vector))
+		if query.VectorName != "" {
+			search = wire.AppendBytes(search, storewire.SearchVectorName, query.VectorName)
+		}
+		if query.Exact {
+			search = wire.AppendVarint(search, storewire.SearchExact, 1)
+		}
+		r.addSearch(vectorRanking, search)
+	}
 	r.workspace.message = wire.Recycle(search, maxPooledBufferBytes)
+}
+
+func (r *Read) addSearch(ranking int, search []byte) {
+	r.pendingCounts[searchPart] += int32(r.stores.AddSearch(Query{part: searchPart, index: int32(ranking)}, search))
 }
 
 func (r *Read) appendFilters(search []byte) []byte {
@@ -141,23 +157,39 @@ func appendLabel[T string | []byte](destination []byte, name string, value T) []
 	return append(destination, value...)
 }
 
-func (r *Read) addSearchResult(result []byte) *apierror.Error {
+func (r *Read) addSearchResult(ranking int, result []byte) *apierror.Error {
 	d := &r.documents
 	if r.documentQuery.Predicate != nil && !storewire.HasAppliedPredicate(result) {
 		return errPredicateIgnored
 	}
-	if r.documentQuery.VectorName != "" && !storewire.HasAppliedVectorName(result) {
+	if ranking == keywordRanking {
+		weights := storewire.GetKeywordWeights(result)
+		if weights == nil {
+			return errTextIgnored
+		}
+		if d.own != nil {
+			d.own.keywordWeights = bytes.Clone(weights)
+		}
+	} else if r.documentQuery.VectorName != "" && !storewire.HasAppliedVectorName(result) {
 		return errVectorNameIgnored
 	}
 	d.missingVectorCount += storewire.GetMissingVectorCount(result)
-	d.invalidCount += storewire.GetInvalidDocumentCount(result)
+	if ranking == vectorRanking || !r.isHybrid() {
+		d.invalidCount += storewire.GetInvalidDocumentCount(result)
+	}
 	d.results = append(d.results, result...)
-	d.resultEnds = append(d.resultEnds, len(d.results))
+	d.resultEnds = append(d.resultEnds, resultEnd{len(d.results), ranking})
 	if r.pendingCounts[searchPart] > 0 {
 		return nil
 	}
-	if !r.mergeHits() {
+	isWellFormed := r.mergeHits(vectorRanking)
+	d.vectorHitCount = len(d.hits)
+	if !isWellFormed || !r.mergeHits(keywordRanking) {
 		return ErrProtocol
+	}
+	// With own documents, the ranks are known only in Complete.
+	if r.isHybrid() && d.own == nil {
+		r.combineRankings([rankingCount][]rankedDocument{})
 	}
 	needsBodies := !r.documentQuery.OmitText || slices.ContainsFunc(d.hits, func(found hit) bool { return len(found.stored) == 0 })
 	if needsBodies {
@@ -166,14 +198,18 @@ func (r *Read) addSearchResult(result []byte) *apierror.Error {
 	return r.collectBodies()
 }
 
-// mergeHits takes the best k hits of the sorted results by rank score, orders them by score, and reports whether those are well-formed.
-func (r *Read) mergeHits() bool {
+// mergeHits appends the best k hits of a ranking's sorted results by rank score, in the order of their scores. It reports
+// whether the results are well-formed.
+func (r *Read) mergeHits(ranking int) bool {
 	d := &r.documents
 	readers := r.workspace.hitReaders[:0]
 	start := 0
 	for _, end := range d.resultEnds {
-		reader := storewire.HitReader{Rest: d.results[start:end]}
-		start = end
+		reader := storewire.HitReader{Rest: d.results[start:end.offset]}
+		start = end.offset
+		if end.ranking != ranking {
+			continue
+		}
 		if reader.Next() {
 			readers = append(readers, reader)
 		} else if reader.IsMalformed {
@@ -181,7 +217,8 @@ func (r *Read) mergeHits() bool {
 		}
 	}
 	r.workspace.hitReaders = readers
-	for len(readers) > 0 && len(d.hits) < int(r.documentQuery.K) {
+	first := len(d.hits)
+	for len(readers) > 0 && len(d.hits)-first < int(r.documentQuery.K) {
 		best := &readers[0]
 		for i := 1; i < len(readers); i++ {
 			other := &readers[i]
@@ -189,7 +226,7 @@ func (r *Read) mergeHits() bool {
 				best = other
 			}
 		}
-		d.insertHit(best)
+		d.insertHit(best, first)
 		if best.Next() {
 			continue
 		}
@@ -202,10 +239,11 @@ func (r *Read) mergeHits() bool {
 	return true
 }
 
-// insertHit keeps the hits ordered by descending score, then ascending id. Those of an exact search arrive in that order.
-func (d *documents) insertHit(found *storewire.HitReader) {
+// insertHit keeps the hits from first on ordered by descending score, then ascending id. Those of an exact search arrive
+// in that order.
+func (d *documents) insertHit(found *storewire.HitReader, first int) {
 	index := len(d.hits)
-	for ; index > 0; index-- {
+	for ; index > first; index-- {
 		score := d.hits[index-1].score
 		isTieInOrder := score == found.Score && bytes.Compare(d.entries[index-1].ID, found.ID) <= 0
 		if score > found.Score || isTieInOrder {

@@ -20,14 +20,14 @@ func (r *request) isFetch() bool { return len(r.documentQuery.Ids) > 0 }
 
 func (r *request) checkFetch() *apierror.Error {
 	query := &r.documentQuery
-	hasRanking := len(query.Vector) > 0 || query.VectorName != "" || query.K != 0 || query.Exact
+	hasRanking := len(query.Vector) > 0 || query.VectorName != "" || query.K != 0 || query.Exact || query.Text != ""
 	isSearch := hasRanking || len(query.Filters) > 0 || query.Predicate != nil
 	switch {
 	case len(query.Ids) > limits.MaxFetchedDocuments:
 		return apierror.NewLimitExceeded("documents.ids", len(query.Ids), limits.MaxFetchedDocuments, "ids")
 	case isSearch:
 		return apierror.NewInvalidField("documents.ids", query.Ids[0],
-			"it cannot be combined with vector, vector_name, k, exact, filters or predicate")
+			"it cannot be combined with vector, vector_name, text, k, exact, filters or predicate")
 	}
 	for _, id := range query.Ids {
 		if err := schema.CheckID("documents.ids", id); err != nil {

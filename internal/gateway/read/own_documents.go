@@ -8,7 +8,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/gateway/cache"
+	"github.com/bilmora/genpin/internal/keyword"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/schema"
@@ -35,8 +35,10 @@ var errOwnDocumentsTooLarge = apierror.NewLimitExceeded("documents.owner_id",
 
 // ownDocuments is the state of the search of one owner's documents.
 type ownDocuments struct {
-	// search is the encoded SearchQuery of the shared documents, which has the walk's values.
+	// search is the encoded SearchQuery of the shared documents, without its ranking. It has the walk's values.
 	search []byte
+	// keywordWeights are the encoded KeywordWeights of the shared documents' search, if the query has a text.
+	keywordWeights []byte
 	// rows has the result of each scan, ascending by subkey.
 	rows      [scanCount][]storewire.Row
 	byteCount int
@@ -111,8 +113,9 @@ func (r *Read) addOwnRows(scan int, result *storewire.LookupResult) *apierror.Er
 	// rowOverheadBytes makes the limit bound the number of rows too.
 	const rowOverheadBytes = 256
 	own := r.documents.own
+	usesDefaultVector := r.hasRanking(vectorRanking) && r.documentQuery.VectorName == ""
 	for _, row := range result.Rows {
-		if scan == documentScan && r.documentQuery.VectorName != "" && !storewire.IsMark(row.Value) {
+		if scan == documentScan && !usesDefaultVector && !storewire.IsMark(row.Value) {
 			// Only some replicas still have a dropped default vector, so it must not count towards the limit.
 			_, row.Value = storewire.SplitDocument(row.Value)
 		}
@@ -136,59 +139,61 @@ func (r *Read) addOwnRows(scan int, result *storewire.LookupResult) *apierror.Er
 	return nil
 }
 
-// rankedDocument is a candidate for the answer.
-type rankedDocument struct {
-	entry cache.Entry
-	score float32
-}
-
 // rankOwnDocuments replaces the shared hits by the best k of those and the owner's documents.
 func (r *Read) rankOwnDocuments() *apierror.Error {
 	d := &r.documents
-	ranked, err := r.scoreOwnDocuments()
+	rankings, err := r.scoreOwnDocuments()
 	if err != nil {
 		return apierror.New(apierror.Internal, "a stored own document does not match the schema: %v", err)
 	}
-	for index, entry := range d.entries {
-		ranked = append(ranked, rankedDocument{entry, d.hits[index].score})
-	}
-	// The sort is stable, so an own document precedes a shared one with its id and score.
-	slices.SortStableFunc(ranked, func(a, b rankedDocument) int {
-		return cmp.Or(cmp.Compare(b.score, a.score), bytes.Compare(a.entry.ID, b.entry.ID))
-	})
+	r.combineRankings(rankings)
 	d.own = nil
-	d.entries = d.entries[:0]
-	d.hits = d.hits[:0]
 	d.bodyBytes = 0
-	for _, document := range ranked[:min(len(ranked), int(r.documentQuery.K))] {
-		d.entries = append(d.entries, document.entry)
-		d.hits = append(d.hits, hit{score: document.score})
-		d.bodyBytes += document.entry.GetBodySize()
+	for index := range d.entries {
+		d.bodyBytes += d.entries[index].GetBodySize()
 	}
 	return nil
 }
 
-// scoreOwnDocuments returns the owner's documents that match the search, and counts those that it cannot use.
-func (r *Read) scoreOwnDocuments() (ranked []rankedDocument, err error) {
+// ownScorers has nil for a ranking that the query lacks.
+type ownScorers struct {
+	vector  *vector.Scorer
+	keyword *keyword.Scorer
+}
+
+func (r *Read) newOwnScorers() (scorers ownScorers, err error) {
+	if r.hasRanking(keywordRanking) {
+		if scorers.keyword, err = r.newKeywordScorer(); err != nil {
+			return scorers, err
+		}
+	}
+	if !r.hasRanking(vectorRanking) {
+		return scorers, nil
+	}
+	options, err := vector.NewOptions(r.schema.FindVector(r.documentQuery.VectorName))
+	if err == nil {
+		scorers.vector, err = vector.NewScorer(options, r.documentQuery.Vector)
+	}
+	return scorers, err
+}
+
+// scoreOwnDocuments returns the owner's documents that match each ranking, and counts those that it cannot use.
+func (r *Read) scoreOwnDocuments() (rankings [rankingCount][]rankedDocument, err error) {
 	d := &r.documents
 	if len(d.own.rows[documentScan]) == 0 {
-		return nil, nil
+		return rankings, nil
 	}
 	search := &genpinv1.SearchQuery{}
 	if err := search.UnmarshalVTUnsafe(d.own.search); err != nil {
-		return nil, err
+		return rankings, err
 	}
 	isMatch, refusal := predicate.CompileSearch(search)
 	if refusal != nil {
-		return nil, refusal
+		return rankings, refusal
 	}
-	options, err := vector.NewOptions(r.schema.FindVector(search.VectorName))
+	scorers, err := r.newOwnScorers()
 	if err != nil {
-		return nil, err
-	}
-	scorer, err := vector.NewScorer(options, search.Vector)
-	if err != nil {
-		return nil, err
+		return rankings, err
 	}
 	key := r.getScanPrefix(documentScan).AppendKey(nil)
 	for _, stored := range d.own.rows[documentScan] {
@@ -198,20 +203,30 @@ func (r *Read) scoreOwnDocuments() (ranked []rankedDocument, err error) {
 		}
 		row := storewire.DecodeDocumentRow(key, stored.Subkey)
 		document, err := r.decodeOwnDocument(row, stored.Value)
-		switch {
-		case err != nil:
-			return nil, err
-		case len(document.Vector) == 0:
+		if err != nil {
+			return rankings, err
+		}
+		if scorers.vector != nil && len(document.Vector) == 0 {
 			d.missingVectorCount++
-		case isMatch(document):
-			score, err := scorer.ComputeScore(document.Vector)
-			if err != nil {
-				return nil, err
+		}
+		if !isMatch(document) {
+			continue
+		}
+		candidate := rankedDocument{entry: r.buildEntry(row, stored), isOwn: true}
+		if scorers.vector != nil && len(document.Vector) > 0 {
+			if candidate.score, err = scorers.vector.ComputeScore(document.Vector); err != nil {
+				return rankings, err
 			}
-			ranked = append(ranked, rankedDocument{r.buildEntry(row, stored), score})
+			rankings[vectorRanking] = append(rankings[vectorRanking], candidate)
+		}
+		if scorers.keyword == nil {
+			continue
+		}
+		if candidate.score = scorers.keyword.ComputeScore(getBytes(document.Text)); candidate.score > 0 {
+			rankings[keywordRanking] = append(rankings[keywordRanking], candidate)
 		}
 	}
-	return ranked, nil
+	return rankings, nil
 }
 
 // decodeOwnDocument returns the document of row with the searched vector, or without any if it has no usable one.

@@ -13,6 +13,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/keyword"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/schema"
@@ -35,6 +36,8 @@ type request struct {
 	clientCache                        genpinv1.DocumentCache
 	cursor                             [][]byte
 	readSet                            sourcelag.ReadSet
+	// terms are those of documentQuery.Text.
+	terms keyword.Terms
 	// keys has each distinct unique key of the queries.
 	keys []requestedKey
 	// pagePayload is that of the page token. It is decoded into cursor once the start of the walk is known.
@@ -214,6 +217,9 @@ func (r *request) checkDocumentQuery() *apierror.Error {
 		if err := schema.CheckName("documents.vector_name", query.VectorName); err != nil {
 			return err
 		}
+	}
+	if err := r.checkText(); err != nil {
+		return err
 	}
 	query.K = cmp.Or(query.K, limits.DefaultK)
 	labelBytes := r.countPredicateBytes(nil)

@@ -166,7 +166,7 @@ func (r *Read) AppendResponse(destination []byte) []byte {
 	if r.usesClientCache() {
 		destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseCacheHistoryID, r.Grant.HistoryID)
 	}
-	if r.hasPredicates() || r.hasReverseHops() || r.documentQuery.VectorName != "" {
+	if r.hasPredicates() || r.hasReverseHops() || r.documentQuery.VectorName != "" || r.documentQuery.Text != "" {
 		destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseHasAppliedPredicates, 1)
 	}
 	destination = wire.AppendVarint(destination, fieldnumber.GetContextResponseMissingVectorCount, r.documents.missingVectorCount)

@@ -121,6 +121,12 @@ func (r *request) checkAgainstSchema(index *schema.Index) *apierror.Error {
 			return err
 		}
 	}
+	if query.Text != "" && index.Schema.Keywords == nil {
+		return apierror.NewInvalidField("documents.text", query.Text, `the schema has no keywords; extend it with {"keywords": {}}`)
+	}
+	if !r.hasRanking(vectorRanking) {
+		return r.checkPredicateLabels(index)
+	}
 	return cmp.Or(r.checkPredicateLabels(index), index.CheckVector("documents.vector", query.VectorName, query.Vector))
 }
 

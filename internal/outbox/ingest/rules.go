@@ -72,6 +72,9 @@ func (r Rules) checkDocumentSupport(put *genpinv1.PutDocument) *apierror.Error {
 // CheckSchemaSupport refuses an addition to the schema that needs one of missingCapabilities.
 func CheckSchemaSupport(addition *genpinv1.Schema, missingCapabilities []cluster.Capability) error {
 	field := schema.FindRecallField(addition)
+	if addition.GetKeywords() != nil {
+		field = "keywords"
+	}
 	if field == "" {
 		return nil
 	}

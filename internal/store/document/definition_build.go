@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/definition"
+	"github.com/bilmora/genpin/internal/keyword"
 	"github.com/bilmora/genpin/internal/vector"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -21,11 +22,13 @@ const buildRetryDelay = time.Second
 // of them has the definition.
 type definitionBuild struct {
 	reference *genpinv1.DefinitionReference
-	space     *vectorSpace
-	// result is nil until the build has ended. isBuilt is closed then.
-	result  atomic.Pointer[vector.ApproximateIndex]
-	isBuilt chan struct{}
-	cancel  context.CancelFunc
+	// space is nil for the statistics of the keyword index.
+	space *vectorSpace
+	// result or statistics is set when the build has ended. isBuilt is closed then.
+	statistics atomic.Pointer[keyword.Statistics]
+	result     atomic.Pointer[vector.ApproximateIndex]
+	isBuilt    chan struct{}
+	cancel     context.CancelFunc
 	// holders has an element for each manifest version that has the definition. Index.mutex guards it.
 	holders []*manifestVersion
 }
@@ -50,7 +53,9 @@ func (x *Index) acquireBuild(space *vectorSpace, reference *genpinv1.DefinitionR
 		reference: reference, space: space, isBuilt: make(chan struct{}), cancel: cancel, holders: []*manifestVersion{holder},
 	}
 	x.builds[key] = build
-	space.userCount++
+	if space != nil {
+		space.userCount++
+	}
 	go x.runBuild(ctx, build)
 	return build
 }
@@ -68,17 +73,21 @@ func (x *Index) releaseBuild(build *definitionBuild, holder *manifestVersion) {
 
 // runBuild builds the index, and frees it when ctx ends.
 func (x *Index) runBuild(ctx context.Context, build *definitionBuild) {
-	defer x.releaseSpace(build.space)
-	logger := x.options.Logger.With("vector", build.space.name, "definition", fmt.Sprintf("%016x", build.reference.Id))
+	logger := x.options.Logger.With("definition", fmt.Sprintf("%016x", build.reference.Id))
+	if build.space != nil {
+		defer x.releaseSpace(build.space)
+		logger = logger.With("vector", build.space.name)
+	}
 	for {
 		startTime := time.Now()
-		result, err := x.tryBuild(ctx, build)
+		err := x.tryBuild(ctx, build)
 		if err == nil {
 			logger.Info("built an index", "elapsed", time.Since(startTime).Round(time.Millisecond))
-			build.result.Store(result)
 			close(build.isBuilt)
 			<-ctx.Done()
-			result.Close()
+			if result := build.result.Load(); result != nil {
+				result.Close()
+			}
 			return
 		}
 		if wait.Sleep(ctx, buildRetryDelay) != nil {
@@ -88,19 +97,28 @@ func (x *Index) runBuild(ctx context.Context, build *definitionBuild) {
 	}
 }
 
-func (x *Index) tryBuild(ctx context.Context, build *definitionBuild) (*vector.ApproximateIndex, error) {
+func (x *Index) tryBuild(ctx context.Context, build *definitionBuild) error {
 	x.mutex.Lock()
 	holders := slices.Clone(build.holders)
 	x.mutex.Unlock()
 	if len(holders) == 0 {
-		return nil, context.Canceled
+		return context.Canceled
 	}
 	// The newest version is the last that the floor passes.
 	encoded, err := holders[len(holders)-1].readDefinition(build.reference)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	return build.space.searcher.BuildDefinition(ctx, encoded)
+	if build.space == nil {
+		statistics, err := keyword.DecodeStatistics(encoded)
+		build.statistics.Store(statistics)
+		return err
+	}
+	result, err := build.space.searcher.BuildDefinition(ctx, encoded)
+	if err == nil {
+		build.result.Store(result)
+	}
+	return err
 }
 
 // readDefinition returns the encoding of a definition that the manifest has.
@@ -126,7 +144,7 @@ func (x *Index) ListBuiltDefinitions() (ids []uint64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	for key, build := range x.builds {
-		if build.result.Load() != nil {
+		if build.result.Load() != nil || build.statistics.Load() != nil {
 			ids = append(ids, key.definitionID)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/definition"
+	"github.com/bilmora/genpin/internal/keyword"
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/vector"
 	"github.com/bilmora/genpin/internal/wait"
@@ -65,12 +66,16 @@ func (s *Store) addManifestVersion(version *manifestVersion) {
 	defer s.mutex.Unlock()
 	version.builds = map[uint64]*definitionBuild{}
 	for _, entry := range version.manifest.Entries {
-		rows := s.getRows(entry.Name)
-		if rows == nil || entry.Kind != genpinv1.IndexKind_INDEX_KIND_VECTOR {
-			continue
+		var space *vectorSpace
+		if entry.Kind == genpinv1.IndexKind_INDEX_KIND_VECTOR {
+			rows := s.getRows(entry.Name)
+			if rows == nil {
+				continue
+			}
+			space = rows.space
 		}
 		for _, reference := range definition.ListDefinitions(entry) {
-			version.builds[reference.Id] = s.index.acquireBuild(rows.space, reference, version)
+			version.builds[reference.Id] = s.index.acquireBuild(space, reference, version)
 		}
 	}
 	s.manifests.Store(new(append(slices.Clip(s.listManifestVersions()), version)))
@@ -175,9 +180,29 @@ func (s *Store) findRanking(request *genpinv1.SearchQuery) (ranking, error) {
 		approximate = build.result.Load()
 	}
 	if approximate == nil {
-		return ranking{}, apierror.New(apierror.StoreUnavailable, "the replica is building the index of generation %d", request.Generation)
+		return ranking{}, newBuildingError(request.Generation)
 	}
 	return ranking{approximate, min(effort, vector.MaxEffort)}, nil
+}
+
+// findStatistics is findRanking for a query with a text. It returns nil until the first statistics are active.
+func (s *Store) findStatistics(generation uint64) (*keyword.Statistics, error) {
+	version := s.findManifestVersion(generation)
+	if version == nil {
+		return nil, nil
+	}
+	active := definition.FindEntry(version.manifest, definition.KeywordsKey).GetActive()
+	if active == nil {
+		return nil, nil
+	}
+	if statistics := version.builds[active.Id].statistics.Load(); statistics != nil {
+		return statistics, nil
+	}
+	return nil, newBuildingError(generation)
+}
+
+func newBuildingError(generation uint64) error {
+	return apierror.New(apierror.StoreUnavailable, "the replica is building the index of generation %d", generation)
 }
 
 func hasFilter(request *genpinv1.SearchQuery) bool {

@@ -99,9 +99,13 @@ func (x *Index) TakeSampledQueries(name string) []*genpinv1.SearchQuery {
 	return space.samples.filtered.takeQueries(space.samples.unfiltered.takeQueries(nil))
 }
 
-// CountRows returns the number of shared documents that the newest generation has in the index of the vector called name.
-func (s *Store) CountRows(name string) int {
-	if rows := s.getRows(name); rows != nil {
+// CountRows returns the number of shared documents that the newest generation has in an index. That is 0 while the
+// index is incomplete.
+func (s *Store) CountRows(key definition.Key) int {
+	if key == definition.KeywordsKey {
+		return s.countKeywordRows()
+	}
+	if rows := s.getRows(key.Name); rows != nil {
 		return rows.GetStatistics().LiveRowCount
 	}
 	return 0
@@ -113,6 +117,9 @@ func (s *Store) GetLastWriteGeneration() uint64 { return s.lastWriteGeneration.L
 // SampleRows passes a uniform sample of the newest rows to visit, which may keep them. With request.OnlyLabels it
 // leaves out the rows that generation, a readable one, does not have.
 func (s *Store) SampleRows(request *genpinv1.SampleRowsRequest, generation uint64, visit func(*genpinv1.SampledRow) error) error {
+	if request.Kind == genpinv1.IndexKind_INDEX_KIND_KEYWORDS {
+		return s.sampleTexts(int(request.Limit), generation, visit)
+	}
 	rows := s.getRows(request.Name)
 	if rows == nil {
 		return nil

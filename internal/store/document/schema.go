@@ -34,7 +34,7 @@ func (s *Store) SetSchema(newest *genpinv1.Schema) error {
 		}
 	}
 	s.vectorEnds = vectorEnds
-	return nil
+	return s.setKeywordsLocked(newest)
 }
 
 func (s *Store) setVectorLocked(described *schema.Vector) error {

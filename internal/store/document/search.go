@@ -53,6 +53,8 @@ type Result struct {
 	InvalidDocumentCount uint64
 	// MissingVectorCount is the number of their other shared documents that the query's vector does not cover.
 	MissingVectorCount uint64
+	// KeywordWeights is set for a query with a text.
+	KeywordWeights *genpinv1.KeywordWeights
 	// Err is mvcc.ErrBelowFloor or mvcc.ErrClosed, wraps ErrInvalidQuery, is an
 	// *apierror.Error for values above the response limit, or comes from an inner engine.
 	Err error
@@ -130,7 +132,9 @@ func (x *Index) IsQuick(requests []*genpinv1.SearchQuery) bool {
 	}
 	name := requests[0].VectorName
 	space := (*x.newestSpaces.Load())[name]
-	isSlow := func(request *genpinv1.SearchQuery) bool { return request.VectorName != name || isHeavyRequest(request) }
+	isSlow := func(request *genpinv1.SearchQuery) bool {
+		return request.VectorName != name || request.Text != "" || isHeavyRequest(request)
+	}
 	return space != nil && !slices.ContainsFunc(requests, isSlow) && space.scheduler.isQuick(len(requests))
 }
 
@@ -139,9 +143,15 @@ func (x *Index) IsQuick(requests []*genpinv1.SearchQuery) bool {
 func (x *Index) Search(queries []Query) []Result {
 	results := make([]Result, len(queries))
 	searches := make([]*pendingSearch, 0, len(queries))
+	var keywordSearches sync.WaitGroup
+	defer keywordSearches.Wait()
 	for i, query := range queries {
 		search := obtainPendingSearch()
 		search.begin(query, &results[i])
+		if results[i].Err == nil && query.Request.Text != "" {
+			keywordSearches.Go(func() { search.searchKeywords(query.Stores) })
+			continue
+		}
 		// Without a schema no document has a vector.
 		if results[i].Err != nil || search.space == nil {
 			search.releaseToPool()
@@ -222,7 +232,19 @@ func (p *pendingSearch) begin(query Query, result *Result) {
 		}
 		p.program = program
 	}
-	for _, store := range query.Stores {
+	for _, set := range request.Filters {
+		p.filters = append(p.filters, set.GetLabels())
+	}
+	if request.Text == "" {
+		p.selectRows(query.Stores)
+	}
+}
+
+// selectRows is the rest of begin for a query with a vector.
+func (p *pendingSearch) selectRows(stores []*Store) {
+	request := p.request
+	result := p.result
+	for _, store := range stores {
 		// The counts and the ranking are read first, so that the check of the floor validates them.
 		rows, missingCount, err := store.findRows(request.VectorName, request.Generation)
 		if err == nil && p.space == nil {
@@ -246,9 +268,6 @@ func (p *pendingSearch) begin(query Query, result *Result) {
 		p.stores = append(p.stores, store)
 		p.shards = append(p.shards, rows.Shard)
 	}
-	for _, set := range request.Filters {
-		p.filters = append(p.filters, set.GetLabels())
-	}
 }
 
 // finish sets p.result.
@@ -263,12 +282,18 @@ func (p *pendingSearch) finish(found vector.Result, keepsBodiesInEngine bool) {
 		return
 	}
 	p.space.samples.offerQuery(p.request)
-	valueRule := found.Payloads
 	isNamed := p.request.VectorName != ""
 	if isNamed {
 		decodeNamedHits(found.Hits)
 	}
-	if keepsBodiesInEngine || isNamed {
+	p.setHits(found, keepsBodiesInEngine || isNamed)
+}
+
+// setHits completes p.result. Unless needsBodies is set, found has the values that the query asks for.
+func (p *pendingSearch) setHits(found vector.Result, needsBodies bool) {
+	result := p.result
+	valueRule := found.Payloads
+	if needsBodies {
 		valueRule = buildValueRule(p.request)
 		result.FailedStore, result.Err = p.readBodies(found.Hits, &valueRule)
 		if result.Err != nil {

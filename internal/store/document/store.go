@@ -9,6 +9,7 @@
 //     and the mark of an invalid one, are held by the inner engine alone, so no search of it can return them.
 //   - The inner engine holds every other row as it is. The index of a named vector is derived from those rows
 //     (named_vector.go). The rows of an owner are in no index.
+//   - The keyword index is derived from the shared documents too (keywords.go).
 //   - The rows of the index key say how the searches of each generation rank (manifest.go).
 //   - The vector.Shard's floor passes neither the inner engine's nor that of an open export.
 package document
@@ -25,6 +26,7 @@ import (
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/vector"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // See journal/index-warm-up.md.
@@ -51,6 +53,8 @@ type Store struct {
 	// manifests has the readable versions of the index manifest, ascending. The slice is immutable, and replaced under mutex.
 	manifests           atomic.Pointer[[]*manifestVersion]
 	lastWriteGeneration atomic.Uint64
+	// keywords is nil until the schema has them.
+	keywords atomic.Pointer[keywordIndex]
 
 	// mutex guards the following fields and orders the changes of the floor of rows.
 	mutex     sync.Mutex
@@ -65,6 +69,8 @@ type Store struct {
 	innerValue  []byte
 	matcher     vectorMatcher
 	importState importState
+	// lastDocumentGeneration is the newest generation of an applied or imported shared document.
+	lastDocumentGeneration uint64
 	// generationDelay is the time for which the backfill mutations of pacedGeneration have been delayed.
 	pacedGeneration uint64
 	generationDelay time.Duration
@@ -203,6 +209,7 @@ func (s *Store) applySharedDocument(generation uint64, mutation mvcc.Mutation, p
 	if previousKind != absentDocument {
 		previousRecord, _ = splitInnerValue(previous)
 	}
+	whole := mutation
 	record, err := s.insertRow(generation, &mutation)
 	if err != nil {
 		return false, err
@@ -213,6 +220,12 @@ func (s *Store) applySharedDocument(generation uint64, mutation mvcc.Mutation, p
 		return applied, err
 	}
 	s.deleteRow(previousRecord, generation)
+	s.lastDocumentGeneration = generation
+	if k := s.keywords.Load(); k != nil {
+		if err := k.applyMutation(generation, whole); err != nil {
+			return true, err
+		}
+	}
 	if kind := classifyDocument(mutation.Value); kind != previousKind {
 		s.addDocumentCount(previousKind, generation, -1)
 		s.addDocumentCount(kind, generation, 1)
@@ -256,6 +269,9 @@ func (s *Store) raiseFloor(floor uint64) {
 		s.documentCounts[kind].raiseFloor(floor)
 	}
 	s.collectManifestsLocked(floor)
+	if k := s.keywords.Load(); k != nil {
+		k.Collect(floor)
+	}
 	s.collectNamedVectorsLocked(floor)
 	for open := range s.exporters {
 		floor = min(floor, open.floor)
@@ -339,6 +355,9 @@ func (s *Store) GetStatistics() mvcc.Statistics {
 		statistics.SupersededBytes += int64(rows.SupersededRowCount) * rowBytes
 		statistics.AllocatedBytes += int64(rows.AllocatedBytes)
 	}
+	if k := s.keywords.Load(); k != nil {
+		statistics.AllocatedBytes += int64(k.CountBytes())
+	}
 	if shard := s.rows.Load(); shard != nil {
 		rows := shard.GetStatistics()
 		extraBytes := int64(computeVectorFieldSize(shard.space.options.Dimension) - recordIDBytes)
@@ -356,6 +375,9 @@ func (s *Store) GetStatistics() mvcc.Statistics {
 // searches have their usual cost, for at most maxPreparationDelay.
 func (s *Store) PrepareSearches(ctx context.Context) {
 	s.waitForBuilds(ctx)
+	if k := s.keywords.Load(); k != nil {
+		_ = wait.Receive(ctx, k.isBuilt)
+	}
 	ctx, cancel := context.WithTimeout(ctx, maxPreparationDelay)
 	defer cancel()
 	if rows := s.rows.Load(); rows != nil {

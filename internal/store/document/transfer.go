@@ -27,6 +27,10 @@ type exporter struct {
 func (s *Store) Export(floor, generation uint64) (mvcc.Exporter, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.exportLocked(floor, generation)
+}
+
+func (s *Store) exportLocked(floor, generation uint64) (mvcc.Exporter, error) {
 	if floor < s.floor.Load() {
 		return nil, mvcc.ErrBelowFloor
 	}
@@ -159,6 +163,12 @@ func (s *Store) importSharedDocument(put *mvcc.Mutation, visible lifetime) error
 	if len(*s.namedVectors.Load()) > 0 && !storewire.IsMark(put.Value) {
 		_, body := storewire.SplitDocument(put.Value)
 		s.importState.documents = append(s.importState.documents, importedDocument{visible, bytes.Clone(body)})
+	}
+	s.lastDocumentGeneration = max(s.lastDocumentGeneration, visible.first)
+	if k := s.keywords.Load(); k != nil {
+		if err := k.insertVersion(put, visible); err != nil {
+			return err
+		}
 	}
 	record, err := s.insertRow(visible.first, put)
 	if err != nil {

@@ -387,6 +387,7 @@ func (a *readAttempt) appendSearchOutcome(buffer []byte, search *Search, shardIn
 	}
 	result := &genpinv1.SearchResult{Hits: search.Result.Hits, InvalidDocumentCount: search.Result.InvalidDocumentCount}
 	result.MissingVectorCount = search.Result.MissingVectorCount
+	result.KeywordWeights = search.Result.KeywordWeights
 	result.HasAppliedPredicate = search.Query.Predicate != nil
 	result.HasAppliedVectorName = search.Query.VectorName != ""
 	size := result.SizeVT()

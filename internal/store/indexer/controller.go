@@ -161,7 +161,7 @@ func (c *controller) observe(requirements []definition.Requirement, manifest *ge
 			Requirement: requirement, LastCalibration: memory.lastCalibration.describe(), LastTraining: memory.lastTraining.describe(),
 		}
 		for _, shard := range shards {
-			index.RowCount += uint64(shard.Store.CountRows(requirement.Name))
+			index.RowCount += uint64(shard.Store.CountRows(requirement.Key))
 			index.LastWriteGeneration = max(index.LastWriteGeneration, shard.Store.GetLastWriteGeneration())
 		}
 		// Keys are hashed, so the shards of this host stand for all.
@@ -191,7 +191,11 @@ func (c *controller) runAction(ctx context.Context, action definition.Action, in
 	switch action {
 	case definition.ActionTrain:
 		startTime := time.Now()
-		encoded, err := trainVectorDefinition(ctx, input)
+		train := trainVectorDefinition
+		if input.key == definition.KeywordsKey {
+			train = trainKeywordStatistics
+		}
+		encoded, err := train(ctx, input)
 		if err != nil {
 			return fmt.Errorf("train: %w", err)
 		}
@@ -281,7 +285,7 @@ func (c *controller) reportProgress(observation definition.Observation, step def
 			progress.activity = "waiting for shard moves"
 		case entry.GetStaged() != nil:
 			progress.activity = "building a new definition"
-		case entry == nil && index.RowCount < definition.MinRowCount:
+		case entry == nil && index.Key != definition.KeywordsKey && index.RowCount < definition.MinRowCount:
 			progress.activity = fmt.Sprintf("waiting for %d documents", definition.MinRowCount)
 		}
 		progressByKey[index.Key] = progress

@@ -93,7 +93,10 @@ func (x *Indexer) listStatuses() (statuses []*genpinv1.IndexStatus) {
 	progress := x.getProgress()
 	for _, requirement := range definition.ListRequirements(shard.State.Control.GetSchema()) {
 		key := requirement.Key
-		unfilteredCount, filteredCount := x.index.CountSampledQueries(key.Name)
+		var unfilteredCount, filteredCount int
+		if key != definition.KeywordsKey {
+			unfilteredCount, filteredCount = x.index.CountSampledQueries(key.Name)
+		}
 		statuses = append(statuses, &genpinv1.IndexStatus{
 			Entry: cmp.Or(definition.FindEntry(manifest, key), key.NewEntry()), TargetRecall: requirement.TargetRecall,
 			BuildingHosts: progress[key].buildingHosts, Activity: progress[key].activity,

@@ -195,10 +195,11 @@ class Cluster:
             or request.walk.reverse_hops
             or request.documents.HasField("predicate")
             or request.documents.vector_name
+            or request.documents.text
         ):
             message = (
-                "UPGRADE_INCOMPLETE: the gateway has ignored the request's predicates, reverse hops or vector_name; "
-                "upgrade every gateway"
+                "UPGRADE_INCOMPLETE: the gateway has ignored the request's predicates, reverse hops, vector_name or "
+                "text; upgrade every gateway"
             )
             raise GenpinError(message, "FAILED_PRECONDITION", "UPGRADE_INCOMPLETE")
         groups = response.features
@@ -256,6 +257,10 @@ class Cluster:
         vector = common_pb2.VectorSchema(name=name, dimension=dimension, metric=f"METRIC_{metric.upper()}")
         return (yield from self._send_schema(common_pb2.Schema(vectors=[vector])))
 
+    def add_keywords(self) -> Operation[int]:
+        """Add keywords to the schema and return its version."""
+        return self._send_schema(common_pb2.Schema(keywords=common_pb2.KeywordSchema()))
+
     def set_recall(self, recall: float, vector_name: str) -> Operation[int]:
         """Set the recall of a vector of the schema and return the schema's version."""
         if recall == 0:
@@ -284,6 +289,8 @@ class Cluster:
         ignored_fields = [] if extended.change_generations else [name for name in new_fields if getattr(schema, name)]
         if schema.documents.recall and not extended.change_generations:
             ignored_fields.append("recall")
+        if schema.HasField("keywords") and not extended.change_generations:
+            ignored_fields.append("keywords")
         if ignored_fields:
             message = f"UPGRADE_INCOMPLETE: the cluster has ignored {', '.join(ignored_fields)}; upgrade every node"
             raise GenpinError(message, "FAILED_PRECONDITION", "UPGRADE_INCOMPLETE")

@@ -73,7 +73,8 @@ class Documents:
 
     A filter maps a label name to a value, several values or a FromWalk. vector_name selects a named vector, and
     owner_id adds that entity's own documents. With ids instead of vector, those documents are fetched.
-    The search is exact unless the vector has a recall in the schema and exact is False.
+    The search is exact unless the vector has a recall in the schema and exact is False. text searches by keywords,
+    alone or fused with vector.
     """
 
     vector: Collection[float] = ()
@@ -85,6 +86,7 @@ class Documents:
     owner_id: Entity | None = None
     ids: Collection[ID] | None = None
     exact: bool = False
+    text: str = ""
 
 
 def build_request(
@@ -168,6 +170,8 @@ def _fill_document_query(query: read_pb2.DocumentQuery, documents: Documents) ->
     elif documents.owner_id is not None:
         query.owner_id = format_owner_id(documents.owner_id)
     query.omit_text = documents.omit_text
+    if documents.text:
+        query.text = documents.text
     if documents.exact:
         query.exact = True
     fill_vector(query.vector, "documents.vector", documents.vector)

@@ -203,6 +203,10 @@ class Client(BaseClient, _Reader):
         """Add a named vector to the schema, and return the schema's version."""
         return self._run(self._cluster.add_vector(name, dimension, metric))
 
+    def add_keywords(self) -> int:
+        """Make the cluster index the texts of documents, for Documents.text. Return the schema's version."""
+        return self._run(self._cluster.add_keywords())
+
     def set_recall(self, recall: float, vector_name: str = "") -> int:
         """Make the searches of a vector approximate, or exact again with a recall of 1. Return the schema's version."""
         return self._run(self._cluster.set_recall(recall, vector_name))

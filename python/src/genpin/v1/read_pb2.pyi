@@ -172,7 +172,7 @@ class Predicate(_message.Message):
     def __init__(self, all_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., any_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., none_of: _Optional[_Iterable[_Union[Predicate, _Mapping]]] = ..., property: _Optional[str] = ..., label: _Optional[str] = ..., operator: _Optional[_Union[Operator, str]] = ..., type: _Optional[_Union[ValueType, str]] = ..., values: _Optional[_Iterable[str]] = ..., from_walk: _Optional[_Union[WalkProperty, _Mapping]] = ...) -> None: ...
 
 class DocumentQuery(_message.Message):
-    __slots__ = ("vector", "k", "filters", "omit_text", "predicate", "vector_name", "ids", "owner_id", "owner", "exact")
+    __slots__ = ("vector", "k", "filters", "omit_text", "predicate", "vector_name", "ids", "owner_id", "owner", "exact", "text")
     VECTOR_FIELD_NUMBER: _ClassVar[int]
     K_FIELD_NUMBER: _ClassVar[int]
     FILTERS_FIELD_NUMBER: _ClassVar[int]
@@ -183,6 +183,7 @@ class DocumentQuery(_message.Message):
     OWNER_ID_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
     EXACT_FIELD_NUMBER: _ClassVar[int]
+    TEXT_FIELD_NUMBER: _ClassVar[int]
     vector: _containers.RepeatedScalarFieldContainer[float]
     k: int
     filters: _containers.RepeatedCompositeFieldContainer[LabelFilter]
@@ -193,7 +194,8 @@ class DocumentQuery(_message.Message):
     owner_id: str
     owner: EntityReference
     exact: bool
-    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: bool = ..., predicate: _Optional[_Union[Predicate, _Mapping]] = ..., vector_name: _Optional[str] = ..., ids: _Optional[_Iterable[str]] = ..., owner_id: _Optional[str] = ..., owner: _Optional[_Union[EntityReference, _Mapping]] = ..., exact: bool = ...) -> None: ...
+    text: str
+    def __init__(self, vector: _Optional[_Iterable[float]] = ..., k: _Optional[int] = ..., filters: _Optional[_Iterable[_Union[LabelFilter, _Mapping]]] = ..., omit_text: bool = ..., predicate: _Optional[_Union[Predicate, _Mapping]] = ..., vector_name: _Optional[str] = ..., ids: _Optional[_Iterable[str]] = ..., owner_id: _Optional[str] = ..., owner: _Optional[_Union[EntityReference, _Mapping]] = ..., exact: bool = ..., text: _Optional[str] = ...) -> None: ...
 
 class LabelFilter(_message.Message):
     __slots__ = ("name", "values", "from_walk")

@@ -1,0 +1,149 @@
+package keyword
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+// Row is a version of a document.
+type Row struct {
+	ID     []byte
+	Text   []byte
+	Labels [][]byte
+	// Properties is an encoded google.protobuf.Struct, for Query.Predicate.
+	Properties []byte
+	// The row is visible at the generations [Created, Deleted). A Deleted of 0 leaves it live.
+	Created, Deleted uint64
+}
+
+// Index holds the rows of one shard. It is safe for concurrent use. The zero value is empty.
+//
+// A row that was deleted at or below the floor may be missing from a search at any generation. So the caller checks
+// after a search that the floor has not passed the query's generation.
+type Index struct {
+	// segments is replaced under mutex, and its slice is immutable.
+	segments atomic.Pointer[[]*segment]
+
+	mutex sync.Mutex
+	// tail is the element of segments that gains rows, or nil.
+	tail         *segment
+	floor        uint64
+	isCompacting bool
+	// Scratch memory.
+	tokenizer tokenizer
+	key       []byte
+	encoded   []byte
+	counts    []uint8
+	counted   []uint32
+}
+
+func (x *Index) listSegments() []*segment {
+	if segments := x.segments.Load(); segments != nil {
+		return *segments
+	}
+	return nil
+}
+
+func (x *Index) buildKey(kind byte, name []byte) []byte {
+	x.key = append(append(x.key[:0], kind), name...)
+	return x.key
+}
+
+// Insert adds a row. It retains no memory of added.
+func (x *Index) Insert(added Row) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.tail == nil {
+		x.tail = newSegment()
+		x.segments.Store(new(append(slices.Clip(x.listSegments()), x.tail)))
+	}
+	tail := x.tail
+	tail.mutex.Lock()
+	x.appendRow(tail, added)
+	tail.mutex.Unlock()
+	if added.Deleted != 0 {
+		tail.deletions = append(tail.deletions, added.Deleted)
+	}
+	if tail.isFull() {
+		x.tail = nil
+		x.startCompactionLocked()
+	}
+}
+
+func (x *Index) appendRow(tail *segment, added Row) {
+	countKey := func(kind byte, name []byte) {
+		index := tail.obtainList(x.buildKey(kind, name))
+		if len(x.counts) < len(tail.lists) {
+			x.counts = append(x.counts, 0)
+		}
+		if x.counts[index] == 0 {
+			x.counted = append(x.counted, index)
+		}
+		x.counts[index] = min(x.counts[index], maxOccurrenceCount-1) + 1
+	}
+	length := encodeLength(x.tokenizer.visitTerms(added.Text, func(term []byte) { countKey(termKind, term) }))
+	countKey(idKind, added.ID)
+	x.encoded = appendSized(appendSized(x.encoded[:0], added.ID), added.Properties)
+	for _, label := range added.Labels {
+		countKey(labelKind, label)
+		x.encoded = appendSized(x.encoded, label)
+	}
+	for _, index := range x.counted {
+		tail.appendPosting(&tail.lists[index], newPosting(len(tail.rows), x.counts[index], length))
+		x.counts[index] = 0
+	}
+	x.counted = x.counted[:0]
+	if added.Deleted == 0 {
+		added.Deleted = notDeleted
+	}
+	tail.appendRow(x.encoded, length, added.Created, added.Deleted)
+}
+
+// Delete makes the live row of id, if there is one, invisible from generation on.
+func (x *Index) Delete(id []byte, generation uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	key := x.buildKey(idKind, id)
+	hash := hashKey(key)
+	for _, s := range slices.Backward(x.listSegments()) {
+		list := s.findList(key, hash)
+		if list == nil {
+			continue
+		}
+		for _, version := range slices.Backward(s.getPostings(list)) {
+			if s.rows[version.getRow()].deleted.CompareAndSwap(notDeleted, generation) {
+				s.deletions = append(s.deletions, generation)
+				return
+			}
+		}
+	}
+}
+
+// Collect raises the floor. Rows that are invisible at and above it are dropped in the background.
+func (x *Index) Collect(floor uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.floor = max(x.floor, floor)
+	for _, s := range x.listSegments() {
+		// Imported deletions are not sorted, which only delays their count.
+		for len(s.deletions) > 0 && s.deletions[0] <= x.floor {
+			s.deletions = s.deletions[1:]
+			s.expiredCount++
+		}
+	}
+	if x.tail != nil && x.tail.isMostlyExpired() {
+		x.tail = nil
+	}
+	x.startCompactionLocked()
+}
+
+// CountBytes returns about the memory of the index.
+func (x *Index) CountBytes() (byteCount int) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for _, s := range x.listSegments() {
+		byteCount += s.countBytes()
+	}
+	return byteCount
+}

@@ -1,0 +1,200 @@
+package keyword
+
+import (
+	"bytes"
+	"encoding/binary"
+	"hash/maphash"
+	"math"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"github.com/bilmora/genpin/internal/hashindex"
+)
+
+const (
+	maxSegmentRows = 1 << 16
+	// maxSegmentBytes keeps offsets within 32 bits, and bounds the work of one compaction.
+	maxSegmentBytes = 256 << 20
+	// A list of denseListLength postings also gets a table with the count of every row.
+	denseListLength = 2048
+	// boundCount is the number of counts for which a list knows its shortest document.
+	boundCount = 6
+
+	notDeleted = math.MaxUint64
+)
+
+// The kinds of keys in a segment's dictionary. Each is the key's first byte.
+const (
+	termKind  = 't'
+	labelKind = 'l'
+	idKind    = 'i'
+)
+
+var keySeed = maphash.MakeSeed()
+
+// posting has, from its highest bit, 16 bits of a row, 8 of the count of a term in it and 8 of its length.
+type posting uint32
+
+func newPosting(row int, count uint8, length lengthCode) posting {
+	return posting(row)<<16 | posting(count)<<8 | posting(length)
+}
+
+func (p posting) getRow() uint16        { return uint16(p >> 16) }
+func (p posting) getCount() uint8       { return uint8(p >> 8) }
+func (p posting) getLength() lengthCode { return lengthCode(p) }
+
+// postingList locates the postings of one key. It has no pointer, so the garbage collector does not scan the lists.
+type postingList struct {
+	keyOffset uint32
+	start     uint32
+	length    uint32
+	capacity  uint32
+	// denseNumber is 0, or 1 more than an index of segment.denseCounts.
+	denseNumber uint32
+	keyBytes    uint16
+	// shortestLengths[i] is the complement of the least length with a count of i+1, or 0 if there is none. The last
+	// one stands for all higher counts, up to maxCount.
+	shortestLengths [boundCount]lengthCode
+	maxCount        uint8
+}
+
+type row struct {
+	created uint64
+	deleted atomic.Uint64
+	// The row's bytes in segment.blob are its id, its properties and its labels, each after its size.
+	offset, size uint32
+}
+
+func (r *row) isVisible(generation uint64) bool {
+	return r.created <= generation && generation < r.deleted.Load()
+}
+
+// segment is up to maxSegmentRows rows with their postings. Only the last of an Index gains rows.
+type segment struct {
+	// mutex excludes searches while a row is added.
+	mutex sync.RWMutex
+	// dictionary maps the hash of a key to an index of lists. After a collision a key has the next free hash.
+	dictionary  hashindex.Table[uint32]
+	lists       []postingList
+	postings    []posting
+	denseCounts []*[maxSegmentRows]uint8
+	rows        []row
+	lengths     []lengthCode
+	blob        []byte
+
+	// Index.mutex guards the remaining fields.
+	isPacked bool
+	// deletions has the generations at which the rows were deleted that expiredCount does not count yet.
+	deletions    []uint64
+	expiredCount int
+}
+
+func newSegment() *segment { return &segment{dictionary: hashindex.New[uint32]()} }
+
+func (s *segment) countBytes() int {
+	const dictionaryBytesPerList = 48
+	listBytes := cap(s.lists)*int(unsafe.Sizeof(postingList{})) + len(s.lists)*dictionaryBytesPerList
+	rowBytes := cap(s.rows)*int(unsafe.Sizeof(row{})) + cap(s.lengths) + cap(s.blob)
+	return listBytes + rowBytes + 4*cap(s.postings) + maxSegmentRows*len(s.denseCounts)
+}
+
+func (s *segment) isFull() bool {
+	return len(s.rows) == maxSegmentRows || s.countBytes() >= maxSegmentBytes
+}
+
+func (s *segment) getKey(list *postingList) []byte {
+	return s.blob[list.keyOffset:][:list.keyBytes]
+}
+
+func (s *segment) getPostings(list *postingList) []posting {
+	return s.postings[list.start:][:list.length]
+}
+
+func hashKey(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
+
+// probeDictionary returns the index of the list of key, or else the first free hash from hash on.
+func (s *segment) probeDictionary(key []byte, hash uint64) (index uint32, freeHash uint64, exists bool) {
+	for ; ; hash++ {
+		index, exists := s.dictionary.Get(hash)
+		if !exists || bytes.Equal(s.getKey(&s.lists[index]), key) {
+			return index, hash, exists
+		}
+	}
+}
+
+// findList returns the list of key, whose hashKey is hash, or nil.
+func (s *segment) findList(key []byte, hash uint64) *postingList {
+	if index, _, exists := s.probeDictionary(key, hash); exists {
+		return &s.lists[index]
+	}
+	return nil
+}
+
+// obtainList returns the index of the list of key, and adds that if it is missing.
+func (s *segment) obtainList(key []byte) uint32 {
+	index, freeHash, exists := s.probeDictionary(key, hashKey(key))
+	if !exists {
+		index = uint32(len(s.lists))
+		s.dictionary.Put(freeHash, index)
+		s.lists = append(s.lists, postingList{keyOffset: uint32(len(s.blob)), keyBytes: uint16(len(key))})
+		s.blob = append(s.blob, key...)
+	}
+	return index
+}
+
+// appendPosting requires that added has a higher row than the list's others.
+func (s *segment) appendPosting(list *postingList, added posting) {
+	if list.length == list.capacity {
+		moved := s.getPostings(list)
+		list.start = uint32(len(s.postings))
+		list.capacity = max(2*list.capacity, 1)
+		s.postings = append(s.postings, make([]posting, list.capacity)...)
+		copy(s.postings[list.start:], moved)
+	}
+	s.postings[list.start+list.length] = added
+	list.length++
+	shortest := &list.shortestLengths[min(added.getCount(), boundCount)-1]
+	*shortest = max(*shortest, ^min(added.getLength(), math.MaxUint8-1))
+	list.maxCount = max(list.maxCount, added.getCount())
+	if list.length == denseListLength {
+		counts := new([maxSegmentRows]uint8)
+		for _, earlier := range s.getPostings(list) {
+			counts[earlier.getRow()] = earlier.getCount()
+		}
+		s.denseCounts = append(s.denseCounts, counts)
+		list.denseNumber = uint32(len(s.denseCounts))
+	} else if list.denseNumber != 0 {
+		s.denseCounts[list.denseNumber-1][added.getRow()] = added.getCount()
+	}
+}
+
+// getDenseCounts returns nil for a short list.
+func (s *segment) getDenseCounts(list *postingList) *[maxSegmentRows]uint8 {
+	if list.denseNumber == 0 {
+		return nil
+	}
+	return s.denseCounts[list.denseNumber-1]
+}
+
+// appendRow adds a row without its postings.
+func (s *segment) appendRow(encoded []byte, length lengthCode, created, deleted uint64) {
+	s.rows = append(s.rows, row{created: created, offset: uint32(len(s.blob)), size: uint32(len(encoded))})
+	s.rows[len(s.rows)-1].deleted.Store(deleted)
+	s.lengths = append(s.lengths, length)
+	s.blob = append(s.blob, encoded...)
+}
+
+func (s *segment) getRowBytes(index int) []byte {
+	return s.blob[s.rows[index].offset:][:s.rows[index].size]
+}
+
+func appendSized(destination, value []byte) []byte {
+	return append(binary.AppendUvarint(destination, uint64(len(value))), value...)
+}
+
+// cutSized reverses appendSized.
+func cutSized(encoded []byte) (value, rest []byte) {
+	size, sizeBytes := binary.Uvarint(encoded)
+	return encoded[sizeBytes:][:size], encoded[sizeBytes+int(size):]
+}

@@ -1,0 +1,39 @@
+# Keyword and hybrid search
+
+## Problem
+
+An embedding does not find `E-4012`. BM25 does, but its scores depend on corpus statistics, and those of a host depend on its
+share of the documents and on when it last merged.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Statistics | Exact counts at each generation, summed over the hosts in a first round; a published definition | The definition. A second round trip would cost more than the search. It is a sample of 100,000 texts, with hashes of the terms that two of them have |
+| Before the first definition | Refuse; equal weights | Equal weights, for about a second. The answer is still a function of the generation |
+| Always on | It needs no setting; it costs 380 B and 7 µs for each sentence, and more for longer texts | In the schema, because 10 million documents have 1.5 KB each |
+| Existing documents | Index them in the writer; in the background | In the background, with a queue of the changes. A million would hold publication for 7 s |
+| Same bits | Float sums in a fixed order; integer points | Points, so that the search can add the terms in any order |
+| Error codes | A list of patterns; a compound beside its parts | Both are terms. `4012` finds it too, and the compound's rarity ranks it first |
+| Depth of the fusion | 50 or 100, as is usual; k | k. The vector search costs no more than in a plain read, and the best hit of either ranking stays in the answer unless they agree on all others |
+
+## Speed
+
+`BenchmarkRealTexts`: a million sentences of Debian's documentation, held-out sentences of 11 distinct terms as queries, k = 20, on one
+core of a Zen 3 machine with a load of 40 to 50.
+
+| Filter | Mean, µs | Median | p99 |
+|---|--:|--:|--:|
+| None | 1,150 | 630 | 5,300 |
+| A third | 1,360 | 860 | 6,600 |
+| A thousandth | 470 | 380 | 1,400 |
+
+A query reads 60,000 postings whole, and drops candidates 100,000 times. Wrong guess: that the slow rise of the threshold is the cost.
+Given the final threshold in advance, it still reads 46,000. The bounds are the cost: a term's best posting in a segment is far above
+its usual one.
+
+Not built:
+
+- Sorting a segment's rows by length, with bounds for each block. That is the next step.
+- Leaving out the documents that have only common terms. It would be deterministic and far cheaper, but it is not BM25, and k matches
+  would not give k hits.
