@@ -53,7 +53,8 @@ func addEvent(writeSet *genpinv1.WriteSet, event *genpinv1.Event) *genpinv1.Writ
 	case *genpinv1.Event_DeleteEdge:
 		return addItem(writeSet, genpinv1.Store_STORE_GRAPH, change.DeleteEdge.GetType())
 	case *genpinv1.Event_PutDocument, *genpinv1.Event_RetractDocument, *genpinv1.Event_PutOwnDocument,
-		*genpinv1.Event_RetractOwnDocument, *genpinv1.Event_PutVector, *genpinv1.Event_DeleteVector:
+		*genpinv1.Event_RetractOwnDocument, *genpinv1.Event_PutVector, *genpinv1.Event_DeleteVector,
+		*genpinv1.Event_PutDocumentWithProperties:
 		return addItem(writeSet, genpinv1.Store_STORE_DOCUMENT, "")
 	case *genpinv1.Event_PutKey:
 		return addUniqueKey(writeSet, change.PutKey.GetName())
