@@ -63,6 +63,11 @@ var actions = map[string]action{
 	"lose-site":           {"NODES", (*execution).loseNodes, true},
 	"rebuild-site":        {"NODES", (*execution).rebuildSite, true},
 
+	"add-member":     {"NAME NODES", (*execution).addMember, true},
+	"replace-member": {"NAME NODES", (*execution).replaceMember, true},
+	"remove-member":  {"NODES", (*execution).removeMember, true},
+	"await-members":  {"", (*execution).awaitMembers, true},
+
 	"copy-disk":     {"NODES", (*execution).copyDisks, true},
 	"restore-disk":  {"NODES", (*execution).restoreDisks, true},
 	"erase-disk":    {"NODES", (*execution).eraseDisks, true},
