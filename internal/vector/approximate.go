@@ -63,9 +63,11 @@ func (x *Index) BuildDefinition(ctx context.Context, encoded []byte) (*Approxima
 		return nil, err
 	}
 	built := &ApproximateIndex{owner: x, rows: rows}
+	// A host that has restarted serves no search until the build ends.
+	isIdle := func() bool { return !x.isBeingSearched() }
 	recordCount, err := x.attachApproximate(built)
 	if err == nil {
-		err = capped.RunBatches(ctx, recordCount, built.addMissingRecords)
+		err = capped.RunUrgentBatches(ctx, recordCount, isIdle, built.addMissingRecords)
 	}
 	if err == nil {
 		err = built.compact(ctx, nil)

@@ -51,6 +51,7 @@ func newRecallFixture(b *testing.B, rowCount int, getRow func(int) []float32) (f
 	require.NoError(b, err)
 	b.Cleanup(store.Close)
 	f = &recallFixture{index: NewIndex(store)}
+	f.index.ExpectApproximateSearches(true)
 	f.shard = store.NewShard()
 
 	start := vectortest.MeasureProcessTime()

@@ -238,6 +238,30 @@ func TestLargeStoreSpillsAndSkipsItsVectors(t *testing.T) {
 	}
 }
 
+func TestLargeIndexIsNotTrainedBesideApproximateSearches(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	draw := vectortest.NewClustered(32, 10, 0.9)
+	m := newModel(t, Options{Dimension: 32, Metric: Cosine})
+	index := m.indexes[0]
+	index.forcedLayout = clusterLayout
+	index.maxTrainedRows.Store(minTrainingRowCount - 1)
+	for number := range 2 * minTrainingRowCount {
+		m.put(fmt.Sprint(number), draw(random), 1)
+	}
+	m.merge()
+	m.check([]Query{{Generation: 1, Vector: draw(random), K: 10}})
+	countClusters := func() int {
+		pinned, err := index.pinView()
+		require.NoError(t, err)
+		defer pinned.release()
+		return pinned.getLive().clusterCount
+	}
+	require.Zero(t, countClusters())
+	index.ExpectApproximateSearches(false)
+	m.merge()
+	require.Positive(t, countClusters())
+}
+
 func TestApproximateIndexRefusesBadCalls(t *testing.T) {
 	options := Options{Dimension: 2, Metric: Cosine}
 	m := newModel(t, options, options)

@@ -68,6 +68,8 @@ type Index struct {
 	// approximates is immutable, and is replaced under RecordStore.mutex.
 	approximates        atomic.Pointer[[]*ApproximateIndex]
 	approximateSearches sync.Pool
+	// maxTrainedRows is the live row count above which the layout is not trained again.
+	maxTrainedRows atomic.Int64
 	// locations grows under mutex. lastSerial is the serial number of the newest segment.
 	locations  locationTable
 	lastSerial atomic.Uint32
@@ -157,6 +159,7 @@ func NewIndex(records *RecordStore) *Index {
 	x.searches.New = func() any { return x.newSearch() }
 	x.scanners.New = func() any { return x.newScanner() }
 	x.approximateSearches.New = func() any { return new(approximateSearch) }
+	x.ExpectApproximateSearches(false)
 	x.approximates.Store(new([]*ApproximateIndex))
 	ctx, cancel := context.WithCancel(context.Background())
 	x.stopMerging = cancel

@@ -25,6 +25,8 @@ const (
 	// A layout is trained again after maxTurnovers inserts per live row, or once the mean residual has grown by the factor maxResidualGrowth.
 	maxTurnovers      = 8
 	maxResidualGrowth = 1.05
+	// maxTrainedCodeBytes applies after ExpectApproximateSearches.
+	maxTrainedCodeBytes = 128 << 20
 )
 
 // layout says how a sorted segment excludes rows: by the clusters of anchors, if it has
@@ -72,6 +74,16 @@ func measureCoverage(rows []mergeRow, anchors *anchorSet) (c coverage) {
 	return c
 }
 
+// ExpectApproximateSearches stops the training of a large index. That takes thousands of exact searches and encodes
+// every row again, which the few exact searches beside approximate ones do not repay.
+func (x *Index) ExpectApproximateSearches(isExpected bool) {
+	if isExpected {
+		x.maxTrainedRows.Store(int64(maxTrainedCodeBytes / x.stride))
+	} else {
+		x.maxTrainedRows.Store(math.MaxInt64)
+	}
+}
+
 // assignRows assigns the rows from the tails to the layout of the live segment. If
 // the data has changed enough, it trains a new layout and assigns all rows to that.
 func (x *Index) assignRows(ctx context.Context, sources view, input *mergeInput) (layout, error) {
@@ -85,6 +97,9 @@ func (x *Index) assignRows(ctx context.Context, sources view, input *mergeInput)
 		trained.meanTail = meanTail
 	}
 	rowCount := measureCoverage(rows, anchors).rowCount
+	if int64(rowCount) > x.maxTrainedRows.Load() {
+		return live.getLayout(), input.assignClusters(ctx, anchors, rows[input.assignedCount:])
+	}
 	hasSameSize := (rowCount >= minTrainingRowCount) == (trained.rowCount >= minTrainingRowCount) && rowCount <= trained.rowCount*5/4
 	if hasSameSize && trained.insertCount <= maxTurnovers*trained.rowCount && meanTail <= trained.meanTail*maxResidualGrowth {
 		if err := input.assignClusters(ctx, anchors, rows[input.assignedCount:]); err != nil {

@@ -46,7 +46,9 @@ func (x *Index) isMergeDue() bool {
 // isMinorMergeUseful needs x.mutex.
 func (x *Index) isMinorMergeUseful() bool {
 	live := x.view.getLive()
-	return (live.clusterCount > 0 || live.basis != nil) && x.countTailRows() >= minMinorRows
+	// The filters of an approximate search are evaluated on each tail, whatever the layout.
+	areTailsSlower := live.clusterCount > 0 || live.basis != nil || len(x.listApproximates()) > 0
+	return areTailsSlower && x.countTailRows() >= minMinorRows
 }
 
 // countTailRows needs x.mutex.

@@ -18,6 +18,8 @@ type Searcher interface {
 	PaceBulkInsert() time.Duration
 	// PrepareSearches returns once searches of the rows inserted so far have their usual cost, or ctx has ended.
 	PrepareSearches(ctx context.Context)
+	// ExpectApproximateSearches says whether most searches are or will be approximate. It never changes a result.
+	ExpectApproximateSearches(isExpected bool)
 	// BuildDefinition returns an index for Query.Approximate.
 	BuildDefinition(ctx context.Context, encoded []byte) (*ApproximateIndex, error)
 }

@@ -29,12 +29,20 @@ func (s *Store) SetSchema(newest *genpinv1.Schema) error {
 		if rows := s.getRows(described.Name); rows != nil {
 			rows.space.samples.isEnabled.Store(schema.IsApproximate(described))
 		}
+		s.announceRecall(described)
 		if described.EndGeneration != 0 {
 			vectorEnds[described.Name] = described.EndGeneration
 		}
 	}
 	s.vectorEnds = vectorEnds
 	return s.setKeywordsLocked(newest)
+}
+
+// announceRecall tells the index of a vector, if it has one, whether the schema asks for approximate searches.
+func (s *Store) announceRecall(described *schema.Vector) {
+	if rows, _, _ := s.findRows(described.Name, s.floor.Load()); rows != nil {
+		rows.space.searcher.ExpectApproximateSearches(described.Recall > 0 && described.Recall < 1)
+	}
 }
 
 func (s *Store) setVectorLocked(described *schema.Vector) error {

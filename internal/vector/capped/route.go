@@ -71,7 +71,7 @@ func (d *definition) chooseChunkBytes() int {
 }
 
 func (d *directory) fillGroups(ctx context.Context) error {
-	err := RunBatches(ctx, len(d.memberships), func(first, end int) error {
+	err := runBatches(ctx, len(d.memberships), func(first, end int) error {
 		p := newProbe(d.space, &d.mixer)
 		groups := make([]rankedList, len(d.allGroups))
 		for list := first; list < end; list++ {

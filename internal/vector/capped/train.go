@@ -135,7 +135,7 @@ func (t *Trainer) refineLists(ctx context.Context, trained definition, lists [][
 	}
 	defer d.release()
 	neighbors := make([][]uint32, len(lists))
-	err = RunBatches(ctx, len(lists), func(first, end int) error {
+	err = runBatches(ctx, len(lists), func(first, end int) error {
 		r := newRoute(d)
 		for list := first; list < end; list++ {
 			r.probe.setCodes(d.centroids.getRow(uint32(list)))
@@ -197,7 +197,7 @@ func groupRows(members, targets []uint32, clusterCount int) [][]uint32 {
 
 func computeCentroids(ctx context.Context, rows codeMatrix, clusters [][]uint32) (codeMatrix, error) {
 	centroids := codeMatrix{rows.width, make([]int8, len(clusters)*rows.width)}
-	return centroids, RunBatches(ctx, len(clusters), func(first, end int) error {
+	return centroids, runBatches(ctx, len(clusters), func(first, end int) error {
 		for cluster := first; cluster < end; cluster++ {
 			computeCentroid(centroids.getRow(uint32(cluster)), rows, clusters[cluster])
 		}
@@ -266,7 +266,7 @@ func (t *Trainer) splitRows(ctx context.Context, rows codeMatrix, members []uint
 			sample = members
 		}
 		var targets []uint32
-		for batch := range slices.Chunk(sample, 16*batchItemCount) {
+		for batch := range slices.Chunk(sample, 64*batchItemCount) {
 			if err := yieldProcessor(ctx); err != nil {
 				return nil, err
 			}
