@@ -54,6 +54,10 @@ effort, until it has found everything. Batches use different generations, and ch
   that does not depend on the traffic.
 - Training is repeated when half of the rows are new or gone, or stored vectors need twice the work. Recall alone is no sufficient
   trigger: new rows that crowd into a few lists cost time and no recall.
+- At first only a change of the row *count* made a calibration urgent. A tester replaced all 20,000 vectors under their ids with another
+  distribution: recall was 0.23, and still so 35 s later, in a full calibration that was slow because the definition no longer fitted.
+  Now each poll samples which share of the rows is newer than the calibration, and a fifth starts a quick one with 64 queries a class.
+  Falling back to exact search at that point was rejected: at the peak it would turn every harmless rewrite into an overload.
 
 ## Results
 
@@ -72,3 +76,26 @@ With the mean as the only criterion:
 | No filter, at once | exact | 0.922 (0.70) | 0.982 (0.90) |
 | No filter, repaired | 0.954 (0.80) | 0.953 (0.80) | 0.946 (0.75) |
 | Efforts without and with a filter | 26, 36 | 32, 40 | 28, 36 |
+
+With the bound on the worst searches:
+
+| Mean (5th percentile) | First definition | Drift | Retraction |
+|---|---|---|---|
+| No filter, at once | exact | 0.931 (0.70) | 0.988 (0.95) |
+| No filter, repaired | 0.955 (0.85) | 0.969 (0.85) | 0.962 (0.85) |
+| 1 document in 2 | 0.988 | 0.992 | 0.989 |
+| 1 in 10 | 0.991 | 0.996 | 0.996 |
+| 1 in 50 | 0.993 | 0.998 | 0.997 |
+| 1 in 200 | 0.992 | 0.998 | 0.998 |
+| 1 in 1,000 | 0.991 | 0.999 | 0.999 |
+| 1 topic | 0.980 | 0.995 | 0.989 |
+| 8 topics | 0.984 | 0.992 | 0.986 |
+| Efforts without and with a filter | 27, 36 | 35, 41 | 30, 36 |
+| Trained again | | no | yes |
+
+Each table is one run. The 5th percentile under a filter was 0.90 or more. Retraction *raises* the recall at first, and the training
+that follows saves time. On the small synthetic set it lowered it, to 0.885.
+
+**Under faults.** `genpin-bench` with `recall=0.9` and 5,000 documents ran the schedules `random` and `empty-disk` while a loop set the recall
+to 1 and back every 7 s: 12 activations, 79,521 checked reads, no violation. A planted bug that ranks by the newest manifest, whatever the
+generation, fails the simulation's tests.

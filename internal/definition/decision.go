@@ -15,8 +15,8 @@ const (
 	// wait for restFactor times the duration of their predecessor, which bounds their share of the CPU.
 	MinCalibrationInterval = 30 * time.Second
 	restFactor             = 20
-	// A calibration is due at once if the row count has changed by this factor.
-	recalibrationGrowth = 1.2
+	// A quick calibration is due at once if this share of the rows was added, replaced or removed since the last one.
+	urgentChangeShare = 0.2
 
 	// A definition is replaced once this share of the rows is newer than it, or of its rows is gone.
 	maxChangedRowShare = 0.5
@@ -35,6 +35,8 @@ const (
 	ActionCalibrateStaged
 	ActionActivate
 	ActionRecalibrate
+	// ActionRecalibrateQuickly uses few queries, and so chooses cautious efforts until the next periodic calibration.
+	ActionRecalibrateQuickly
 	ActionRemove
 	// ActionDelete is for the first unused definition.
 	ActionDelete
@@ -63,6 +65,8 @@ type IndexObservation struct {
 	RowCount uint64
 	// LastWriteGeneration is the newest generation that has changed a document.
 	LastWriteGeneration uint64
+	// UncalibratedRowShare is the share of the rows that was written after the active definition's calibration began.
+	UncalibratedRowShare float64
 	// UnfilteredQueryCount and FilteredQueryCount are the sampled searches that no calibration has taken yet.
 	UnfilteredQueryCount, FilteredQueryCount int
 	// IsStagedBuilt is set if every shard has an in-sync replica, and each of those has built the staged definition.
@@ -115,6 +119,8 @@ func (o IndexObservation) decide(entry *genpinv1.IndexEntry, isMoving bool) Acti
 		return ActionCalibrateStaged
 	case canActivate:
 		return ActionActivate
+	case entry.GetActive() != nil && o.haveRowsChanged(entry.Calibration):
+		return ActionRecalibrateQuickly
 	case entry.GetActive() != nil && o.isCalibrationUrgent(entry.Calibration):
 		return ActionRecalibrate
 	case entry == nil && o.RowCount >= MinRowCount:
@@ -129,9 +135,16 @@ func (o IndexObservation) decide(entry *genpinv1.IndexEntry, isMoving bool) Acti
 	return ActionNone
 }
 
-// isCalibrationUrgent reports whether calibration was made for another target, corpus size or kind of searches.
+// haveRowsChanged reports whether calibration was made for other rows. It leaves half of the time to the other steps,
+// so that a long bulk load does not prevent training.
+func (o IndexObservation) haveRowsChanged(calibration *genpinv1.Calibration) bool {
+	hasShrunk := float64(o.RowCount) <= (1-urgentChangeShare)*float64(calibration.RowCount)
+	hasChanged := hasShrunk || o.UncalibratedRowShare >= urgentChangeShare
+	return hasChanged && o.LastCalibration.Age >= o.LastCalibration.Duration
+}
+
+// isCalibrationUrgent reports whether calibration was made for another target or kind of searches.
 func (o IndexObservation) isCalibrationUrgent(calibration *genpinv1.Calibration) bool {
-	growth := float64(o.RowCount) / float64(calibration.RowCount)
 	hasUnfiltered := slices.ContainsFunc(calibration.Measurements, func(measurement *genpinv1.RecallMeasurement) bool {
 		return measurement.QueryClass == genpinv1.QueryClass_QUERY_CLASS_UNFILTERED
 	})
@@ -143,7 +156,7 @@ func (o IndexObservation) isCalibrationUrgent(calibration *genpinv1.Calibration)
 	// Searches that match no document give no measurement, so they must not make this true again at once.
 	hasFirstQueries := (hasFirstUnfiltered || hasFirstFiltered) && o.LastCalibration.Age >= o.LastCalibration.Duration &&
 		o.LastCalibration.Age >= MinCalibrationInterval/10
-	return calibration.TargetRecall != o.TargetRecall || max(growth, 1/growth) >= recalibrationGrowth || hasFirstQueries
+	return calibration.TargetRecall != o.TargetRecall || hasFirstQueries
 }
 
 // isCalibrationDue is false for an idle cluster, which so writes nothing.

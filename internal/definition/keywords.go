@@ -19,7 +19,7 @@ func (o IndexObservation) decideStatistics(entry *genpinv1.IndexEntry, canActiva
 		return ActionActivate
 	case entry.GetStaged() != nil || o.RowCount == 0 || !o.LastTraining.hasRested():
 		return ActionNone
-	case active == nil || max(growth, 1/growth) >= recalibrationGrowth || isOld:
+	case active == nil || max(growth, 1/growth) >= 1+urgentChangeShare || isOld:
 		return ActionTrain
 	}
 	return ActionNone

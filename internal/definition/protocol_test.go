@@ -96,7 +96,8 @@ func (m *modelCluster) runStep() Action {
 		index.StagedCalibration = calibrate(entry.Staged)
 	case ActionActivate:
 		m.writeManifest(Activate(m.manifest, step.Key, index.StagedCalibration))
-	case ActionRecalibrate:
+	case ActionRecalibrate, ActionRecalibrateQuickly:
+		index.UncalibratedRowShare = 0
 		m.writeManifest(Recalibrate(m.manifest, step.Key, calibrate(entry.Active)))
 	case ActionRemove:
 		m.writeManifest(Remove(m.manifest, step.Key))
@@ -115,10 +116,16 @@ func (m *modelCluster) changeEnvironment() {
 		m.indexes = slices.DeleteFunc(m.indexes, func(index IndexObservation) bool { return index.Key == key })
 		if m.random.IntN(4) > 0 {
 			requirement := Requirement{key, 0.9 + 0.05*float64(m.random.IntN(2))}
-			m.indexes = append(m.indexes, IndexObservation{Requirement: requirement, RowCount: m.random.Uint64N(8 * MinRowCount)})
+			m.indexes = append(m.indexes, IndexObservation{
+				Requirement: requirement, RowCount: m.random.Uint64N(8 * MinRowCount), UncalibratedRowShare: 1,
+			})
 		}
 	case 1:
 		m.isMoving = !m.isMoving
+	case 4:
+		if len(m.indexes) > 0 {
+			m.indexes[0].TargetRecall = 0.9 + 0.01*float64(m.random.IntN(9))
+		}
 	case 2, 3:
 		m.isBuilt[m.lastID-m.random.Uint64N(3)] = true
 	}
@@ -160,10 +167,16 @@ func TestActiveDefinitionIsMeasuredAndReplacedWhenDue(t *testing.T) {
 		change   func(*IndexObservation, *genpinv1.Calibration)
 		expected Action
 	}{
-		"idle":       {func(*IndexObservation, *genpinv1.Calibration) {}, ActionNone},
-		"a write":    {func(o *IndexObservation, _ *genpinv1.Calibration) { o.LastWriteGeneration = 8 }, ActionRecalibrate},
-		"a search":   {func(o *IndexObservation, _ *genpinv1.Calibration) { o.FilteredQueryCount = 1 }, ActionRecalibrate},
-		"retraction": {func(o *IndexObservation, _ *genpinv1.Calibration) { o.RowCount = 8000 }, ActionRecalibrate},
+		"idle":        {func(*IndexObservation, *genpinv1.Calibration) {}, ActionNone},
+		"a write":     {func(o *IndexObservation, _ *genpinv1.Calibration) { o.LastWriteGeneration = 8 }, ActionRecalibrate},
+		"a search":    {func(o *IndexObservation, _ *genpinv1.Calibration) { o.FilteredQueryCount = 1 }, ActionRecalibrate},
+		"retraction":  {func(o *IndexObservation, _ *genpinv1.Calibration) { o.RowCount = 8000 }, ActionRecalibrateQuickly},
+		"replacement": {func(o *IndexObservation, _ *genpinv1.Calibration) { o.UncalibratedRowShare = 0.2 }, ActionRecalibrateQuickly},
+		"a long bulk load": {func(o *IndexObservation, c *genpinv1.Calibration) {
+			o.UncalibratedRowShare = 0.2
+			o.LastCalibration.Age = 0
+			c.NewRowShare = 0.5
+		}, ActionTrain},
 		"new target": {func(o *IndexObservation, _ *genpinv1.Calibration) { o.TargetRecall = 0.99 }, ActionRecalibrate},
 		"few rows":   {func(o *IndexObservation, _ *genpinv1.Calibration) { o.RowCount = 499 }, ActionRemove},
 		"new rows":   {func(_ *IndexObservation, c *genpinv1.Calibration) { c.NewRowShare = 0.5 }, ActionTrain},

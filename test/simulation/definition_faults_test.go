@@ -13,6 +13,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/definition"
 	"github.com/bilmora/genpin/test/simulation"
 )
 
@@ -87,5 +88,20 @@ func (s *searchTest) waitForCalibration(targetRecall float64) {
 			return nil
 		}
 		return fmt.Errorf("the indexes are %v: %w", status.GetIndexes(), err)
+	})
+}
+
+func TestReplacedDocumentsAreMeasuredAtOnce(t *testing.T) {
+	runSearchTest(t, 1, cluster.EngineMemory, func(s *searchTest) {
+		s.addDocuments(2000)
+		first := s.waitForDefinition()
+		// The same ids get new vectors, so the number of documents stays.
+		s.documentCount = 0
+		s.addDocuments(2000)
+		startTime := time.Now()
+		for s.waitForDefinition() == first {
+			require.Less(s.T, time.Since(startTime), definition.MinCalibrationInterval/3)
+			time.Sleep(100 * time.Millisecond)
+		}
 	})
 }

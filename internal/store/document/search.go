@@ -120,8 +120,8 @@ func isHeavyRequest(request *genpinv1.SearchQuery) bool {
 	predicate.VisitComparisons(request.Predicate, func(comparison *genpinv1.Predicate) {
 		labelCount += max(len(comparison.Values), labelsPerComparison)
 	})
-	// The index controller's searches can be exact, and so much slower than those beside them.
-	return request.Trial != nil || request.K > maxLightK || labelCount > maxLightLabelCount
+	// An exact search of a vector that has a recall, and so a trial too, is much slower than those beside it.
+	return request.Exact || request.Trial != nil || request.K > maxLightK || labelCount > maxLightLabelCount
 }
 
 // IsQuick reports whether a Search of requests is expected to be so short that other work may wait for it.

@@ -164,6 +164,10 @@ func (c *controller) observe(requirements []definition.Requirement, manifest *ge
 			index.RowCount += uint64(shard.Store.CountRows(requirement.Key))
 			index.LastWriteGeneration = max(index.LastWriteGeneration, shard.Store.GetLastWriteGeneration())
 		}
+		calibration := definition.FindEntry(manifest, requirement.Key).GetCalibration()
+		if requirement.TargetRecall != 0 && calibration != nil && index.LastWriteGeneration > calibration.Generation {
+			index.UncalibratedRowShare = estimateNewRowShare(shards[0], requirement.Key, calibration.Generation)
+		}
 		// Keys are hashed, so the shards of this host stand for all.
 		index.RowCount = index.RowCount * uint64(t.shardCount) / uint64(max(len(shards), 1))
 		for _, host := range t.hosts {
@@ -203,7 +207,7 @@ func (c *controller) runAction(ctx context.Context, action definition.Action, in
 		logger.Info("trained an index definition", "rows", input.index.RowCount, "bytes", len(encoded), "elapsed", time.Since(startTime))
 		return c.stageDefinition(ctx, input, encoded)
 	case definition.ActionCalibrateStaged:
-		calibration, err := c.calibrate(ctx, input, entry.Staged, nil)
+		calibration, err := c.calibrate(ctx, input, entry.Staged, nil, definition.QuerySampleSize)
 		memory := c.getMemory(input.key)
 		memory.stagedCalibration = calibration
 		memory.calibratedID = entry.Staged.Id
@@ -211,8 +215,12 @@ func (c *controller) runAction(ctx context.Context, action definition.Action, in
 	case definition.ActionActivate:
 		logger.Info("activating an index definition", "definition", fmt.Sprintf("%016x", entry.Staged.Id))
 		return c.session.appendRows(ctx, definition.Activate(input.manifest, input.key, input.index.StagedCalibration))
-	case definition.ActionRecalibrate:
-		calibration, err := c.calibrate(ctx, input, entry.Active, entry.Calibration)
+	case definition.ActionRecalibrate, definition.ActionRecalibrateQuickly:
+		queryCount := definition.QuerySampleSize
+		if action == definition.ActionRecalibrateQuickly {
+			queryCount = batchProbeCount
+		}
+		calibration, err := c.calibrate(ctx, input, entry.Active, entry.Calibration, queryCount)
 		if err != nil {
 			return err
 		}
@@ -261,10 +269,11 @@ func (c *controller) deleteDefinition(ctx context.Context, manifest *genpinv1.In
 }
 
 var activityByAction = map[definition.Action]string{
-	definition.ActionTrain:           "training",
-	definition.ActionCalibrateStaged: "calibrating a new definition",
-	definition.ActionActivate:        "activating a new definition",
-	definition.ActionRecalibrate:     "measuring the recall",
+	definition.ActionTrain:              "training",
+	definition.ActionCalibrateStaged:    "calibrating a new definition",
+	definition.ActionActivate:           "activating a new definition",
+	definition.ActionRecalibrate:        "measuring the recall",
+	definition.ActionRecalibrateQuickly: "measuring the recall again, because many documents have changed",
 }
 
 func (c *controller) reportProgress(observation definition.Observation, step definition.Step, t *topology) {

@@ -19,7 +19,6 @@ import (
 const (
 	// batchProbeCount probes are measured together, at one generation, so no measurement outlasts the floor.
 	batchProbeCount = 64
-	batchTimeout    = time.Minute
 	// A batch is tried this often, because hosts fail and lag.
 	maxBatchAttemptCount = 3
 	// effortStep separates the measured efforts. The recall between them is interpolated.
@@ -81,12 +80,15 @@ func (p *measuredProbe) addRecall(hits []*genpinv1.SearchHit) {
 
 // measureBatch raises the effort of each probe until it has found all exact hits, or the batch nearly all.
 func measureBatch(ctx context.Context, n *node.Node, probes []probe, definitionID uint64, targetRecall float64) ([]definition.Curve, error) {
-	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	searcher, err := openTrialSearcher(ctx, n, definitionID)
 	if err != nil {
 		return nil, err
 	}
+	// The next attempt avoids a host that has gone silent.
+	silenceTimer := time.AfterFunc(callTimeout, cancel)
+	defer silenceTimer.Stop()
 	exactHits, err := searcher.search(probes, &genpinv1.SearchTrial{})
 	if err != nil {
 		return nil, err
@@ -100,6 +102,7 @@ func measureBatch(ctx context.Context, n *node.Node, probes []probe, definitionI
 	curves := make([]definition.Curve, len(measured))
 	unfinished := slices.Clone(measured)
 	for effort := 0; effort < vector.MaxEffort && len(unfinished) > 0; effort += effortStep {
+		silenceTimer.Reset(callTimeout)
 		probes = nil
 		for _, member := range unfinished {
 			probes = append(probes, member.probe)

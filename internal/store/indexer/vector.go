@@ -22,6 +22,8 @@ const (
 	storedQueryCount = 256
 	// labelSampleSize documents give the selectivity of a filter. 1% of them is 20.
 	labelSampleSize = 2048
+	// changeSampleSize rows of one shard show, at each poll, which share of the rows has changed.
+	changeSampleSize = 100
 )
 
 func trainVectorDefinition(ctx context.Context, input stepInput) ([]byte, error) {
@@ -43,9 +45,26 @@ func trainVectorDefinition(ctx context.Context, input stepInput) ([]byte, error)
 	return trainer.TrainDefinition(ctx)
 }
 
-// calibrate measures the recall of a definition of the manifest. previous is its last calibration, or nil.
+// estimateNewRowShare returns the share of the rows of shard that was written after generation.
+func estimateNewRowShare(shard Shard, key definition.Key, generation uint64) float64 {
+	var rowCount, newRowCount int
+	request := &genpinv1.SampleRowsRequest{Kind: key.Kind, Name: key.Name, Limit: changeSampleSize}
+	// A shard that has been closed ends the controller's role at the next poll.
+	_ = shard.Store.SampleRows(request, shard.State.Generation, func(row *genpinv1.SampledRow) error {
+		rowCount++
+		if row.WrittenGeneration > generation {
+			newRowCount++
+		}
+		return nil
+	})
+	return float64(newRowCount) / float64(max(rowCount, 1))
+}
+
+// calibrate measures the recall of a definition of the manifest, with at most queryCount queries of each class.
+// previous is its last calibration, or nil.
 func (c *controller) calibrate(
 	ctx context.Context, input stepInput, reference *genpinv1.DefinitionReference, previous *genpinv1.Calibration,
+	queryCount int,
 ) (_ *genpinv1.Calibration, err error) {
 	defer func() {
 		if err != nil {
@@ -59,7 +78,7 @@ func (c *controller) calibrate(
 	}
 	probesByClass := map[genpinv1.QueryClass][]probe{}
 	for class, queries := range memory.queries {
-		for _, query := range queries {
+		for _, query := range queries[max(len(queries)-queryCount, 0):] {
 			probesByClass[class] = append(probesByClass[class], probe{query: query})
 		}
 	}
@@ -67,7 +86,8 @@ func (c *controller) calibrate(
 	if err != nil {
 		return nil, err
 	}
-	probesByClass[genpinv1.QueryClass_QUERY_CLASS_STORED] = stored
+	rand.Shuffle(len(stored), func(i, j int) { stored[i], stored[j] = stored[j], stored[i] })
+	probesByClass[genpinv1.QueryClass_QUERY_CLASS_STORED] = stored[:min(len(stored), queryCount)]
 	curves := map[genpinv1.QueryClass][]definition.Curve{}
 	for _, class := range slices.Sorted(maps.Keys(probesByClass)) {
 		curves[class], err = measureCurves(ctx, c.node, probesByClass[class], reference.Id, input.index.TargetRecall)
