@@ -75,6 +75,10 @@ func Calibrate(
 		effort = max(storedEffort, findSampledEffort(unfiltered, targetRecall, maxEffort))
 		filteredEffort = max(filteredEffort, findEffort(unfiltered, cautiousRecall, maxEffort))
 	}
+	// Sampled filters replace the cautious effort, at which a filtered search takes about four times as long.
+	if slices.ContainsFunc(slices.Collect(maps.Keys(curves)), isFiltered) {
+		filteredEffort = effort
+	}
 	for class := range curves {
 		if isFiltered(class) {
 			filteredEffort = max(filteredEffort, findSampledEffort(curves[class], targetRecall, maxEffort))

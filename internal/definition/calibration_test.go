@@ -34,6 +34,9 @@ func TestCalibrationGivesEveryClassTheTarget(t *testing.T) {
 		"searches are easier":    {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(100, 1)}, 10, 15},
 		"searches are harder":    {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(100, 20)}, 20, 25},
 		"a filter is far harder": {classes{stored: buildCurves(100, 10), narrow: buildCurves(40, 30)}, 15, 30},
+		"filters are no harder": {classes{
+			stored: buildCurves(100, 10), unfiltered: buildCurves(100, 11), narrow: buildCurves(40, 9),
+		}, 11, 11},
 		// The mean is 0.98 at effort 10, but one search in 16 finds too little.
 		"the worst searches are harder": {classes{
 			stored:     buildCurves(100, 1),

@@ -170,7 +170,7 @@ func readVectorSet(b *testing.B, prefix string) (rows, queries [][]float32) {
 }
 
 // BenchmarkApproximateSearch searches the sets of GENPIN_VECTOR_SETS, as BenchmarkRealVectors does. The filtered
-// queries use the effort of recall 0.99.
+// queries are calibrated to a recall of 0.95.
 func BenchmarkApproximateSearch(b *testing.B) {
 	for _, prefix := range filepath.SplitList(os.Getenv("GENPIN_VECTOR_SETS")) {
 		b.Run(filepath.Base(prefix), func(b *testing.B) {
@@ -179,12 +179,11 @@ func BenchmarkApproximateSearch(b *testing.B) {
 			f.index.stopMerging()
 			f.setQueries(queries, nil)
 			f.measureLoneQueries(b, "recall=0.95", f.calibrateEffort(0.95))
-			highEffort := f.calibrateEffort(0.99)
-			f.measureLoneQueries(b, "recall=0.99", highEffort)
+			f.measureLoneQueries(b, "recall=0.99", f.calibrateEffort(0.99))
 			b.Run("filter", func(b *testing.B) {
-				for _, divisor := range []int{2, 10, 100, 1000} {
+				for _, divisor := range []int{2, 10, 30, 100, 1000} {
 					f.setQueries(queries[:2*calibrationCount], [][]string{{fmt.Sprintf("s%d=0", divisor)}})
-					f.measureLoneQueries(b, fmt.Sprint("1-in-", divisor), highEffort)
+					f.measureLoneQueries(b, fmt.Sprint("1-in-", divisor), f.calibrateEffort(0.95))
 				}
 			})
 		})

@@ -34,7 +34,7 @@ func loadModel(b testing.TB, kernels *kernel.Set, rowCount int, draw vectortest.
 }
 
 func drawSelectivityLabels(random *rand.Rand) (labels []string) {
-	for _, divisor := range []int{2, 10, 100, 1000} {
+	for _, divisor := range []int{2, 10, 30, 100, 1000} {
 		if random.IntN(divisor) == 0 {
 			labels = append(labels, fmt.Sprintf("s%d=0", divisor))
 		}

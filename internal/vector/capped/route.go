@@ -264,9 +264,11 @@ func (r *route) descendLevel() {
 // rankList returns the element that r.lists has or would get for list, without descending.
 func (r *route) rankList(list uint32) rankedList {
 	d := r.directory
+	score := convertCosine(r.probe.scoreRows(d.centroids, []uint32{list})[0])
 	highestCap := int32(lowestCap)
 	for _, group := range d.memberships[list].getLists() {
-		if int32(r.groupCaps[group]) > highestCap {
+		// A cap above the score limits nothing.
+		if highestCap < int32(min(score, r.groupCaps[group])) {
 			entryCap, _ := r.scanner.findEntryCap(d.groupLists, group, list, r.newGroupTask(group))
 			highestCap = max(highestCap, int32(entryCap))
 		}
@@ -275,6 +277,5 @@ func (r *route) rankList(list uint32) rankedList {
 	if highestCap < r.firstFloor {
 		ceiling = r.firstFloor - 1 - (r.firstFloor-1-highestCap)/r.levelStep*r.levelStep
 	}
-	score := convertCosine(r.probe.scoreRows(d.centroids, []uint32{list})[0])
 	return newRankedList(list, min(score, int16(ceiling)), score)
 }

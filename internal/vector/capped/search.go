@@ -42,7 +42,7 @@ const (
 	// Scoring a row of Query.ListMatches takes as long as scanning entriesPerMatch entries.
 	entriesPerMatch = 8
 	// The lists are not tried for at most directMatchFactor times the square root of the row count.
-	directMatchFactor = 6.0
+	directMatchFactor = 15
 )
 
 // ErrUnscalable reports a query that is zero, or whose inner products are too far from 1 for float32.

@@ -224,7 +224,7 @@ func TestSearchReturnsTheTopOfTheRankingWhateverTheLayout(t *testing.T) {
 				expected := rankEveryRow(indexes[0], query, vectors)
 				for _, x := range indexes {
 					// The count selects the matches alone, the lists and then the matches, or the lists alone.
-					for _, query.MatchCount = range []int{0, 400, 1 << 20} {
+					for _, query.MatchCount = range []int{0, 600, 1 << 20} {
 						require.Equal(t, expected, searchRows(t, x, query, vectors), "%s, k %d, effort %d, match count %d",
 							x.directory.space.Kernels.Name, query.K, query.Effort, query.MatchCount)
 					}

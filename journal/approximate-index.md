@@ -1,0 +1,109 @@
+# The approximate index
+
+**Problem.** Exact search of a million real embeddings takes about 7 ms, so a 32-core machine answered 8,000 reads/s where 30,000 are needed. An ordinary
+approximate index answers by its insertion order and placement, and would break repeatable reads. A prototype had shown the way out: put the approximation in
+the score, and return the exact top k of that (`internal/vector/capped`, whose package comment has the formula). It had a stand-in encoder, immutable segments,
+routing that was linear in the lists, and only the cosine. [Index definitions](index-definitions.md) covers the protocol.
+
+All times are CPU µs of a lone top-20 query on a Zen 3 (AVX2) that other work kept fully busy, unless they say otherwise. There, repeats differed by up to 1.6×. So most
+choices were made by counting the work, and close ones by alternating the variants 40 times in one process.
+
+## The sets
+
+`scripts/vectors/run build_set` embeds sentences of Debian's documentation, with 4,096 held-out headings and sentences as queries. The encoders run with int8
+weights and at most 48 tokens, so the vectors differ slightly from those of the float models.
+
+| Set | Size | Cosine of rank 1; of rank 20; of a random pair |
+|---|---|---|
+| `minilm` | 1M × 384 | 0.75; 0.59; 0.08 |
+| `mpnet` | 300k × 768 | 0.69; 0.55; 0.14 |
+
+## Roofline
+
+At recall 0.95 on `minilm` a query reads 385 blocks of row entries (345 KB), 265 of centroid entries (240 KB), 200 int8 rows (77 KB), 288 groups (110 KB,
+always the same) and about 22 float vectors (35 KB). The scan kernel needs about 24 ns a block, but took 130 ns with scattered blocks and 95 with adjacent
+ones: one core got 7 to 9 GB/s. The 0.7 MB that are not cached so take about 80 µs, and that is the limit here, not the arithmetic, which is about 35 µs.
+Only fewer bytes would help much.
+
+## Decisions
+
+**Lists take inserts in place.** The first plan put the entries into the exact index's segments, where filters and lifetimes come for free. But a full merge
+takes seconds at a million rows and blocks the minor ones, and the tails meanwhile would cost more than the search; a young segment also adds a mostly empty block
+to every list. Now an insert appends four entries, readers take no lock, and there are no segments. Expired rows stay until the next full merge of the exact index, after
+which every list is copied. The price: all versions of a hot document, until then, are scored by each query near it.
+
+**Adjacent blocks.** We guessed that software prefetches would make the placement of blocks irrelevant. Copying each list into adjacent blocks gave 132 → 102 µs. The copy runs
+after a build and after each full merge, and replaced a free list.
+
+**Two levels of the same cap.** The centroids are entries in the lists of 2√L groups, three each, and a group's cap limits their scores. The prototype had found no gain in
+skipping groups, but had no spilling there.
+
+| Margin of a group's cap | 0.5 (nearly linear) | 0.2 | 0.12 | 0.06 | 0 |
+|---|--:|--:|--:|--:|--:|
+| Blocks of centroids; of rows, at recall 0.95 | 2,475; 364 | 359; 373 | 193; 427 | 131; 542 | 96; 724 |
+
+0.16 was kept. A graph over the centroids was rejected on paper: it reads about as much, in dependent steps, and a selective filter would need a whole traversal to cap one row.
+
+**Rows have no scale.** The kernel sums the squares of the int8 codes beside the dot product, which saves a cache miss. The query has 13 bits instead of 7, so the error of an estimate is the row's alone, about 0.0004.
+
+**Signs in the principal subspace.** If 90% of the residuals' variance fits in half of the dimensions, an entry has signs only for those.
+
+| Set | Signs | Blocks; int8 rows at 0.95 | µs at 0.95; at 0.99 | Bytes a row |
+|---|--:|--:|--:|--:|
+| `mpnet` | 768 | 441; 144 | 112; 253 | 1,285 |
+| | 320 (chosen) | 448; 218 | 106; 214 | 1,046 |
+| | 128 | 465; 614 | not compared | 941 |
+| `minilm` | 384 (chosen) | 646; 197 | 102 | 671 |
+| | 192 | 641; 342 | 108 | 563 |
+
+We expected a quarter less time on `minilm` and 45% on `mpnet`. The int8 rows that replace the signs are random reads, and cost more than their bytes.
+
+**Training** splits the sample recursively, and then compares each row only with the 64 neighbors of its centroid: 44 CPU s for 18,572 lists, against the prototype's 213 on a faster processor.
+
+**Filters** are evaluated on the exact index's segments, so labels and properties are held once. A table of each record's last two locations maps an entry to its bit.
+Few matches are scored directly, and the caps of the best are looked up in their lists. Either plan gives up when the other would have ended.
+
+**The inner product** folds a row's norm, relative to the sample's 99.9th percentile, into the weights of its entries. An extra dimension was rejected, because it pads 384 to 448 even for unit vectors.
+Its recall was tested only on synthetic vectors.
+
+## The worst queries
+
+The share of queries below a recall of 0.85, at a mean of exactly 0.95 on `minilm`:
+
+| Cap of a list; margin of an entry | Blocks of rows | Below 0.85 | Miss their best row |
+|---|--:|--:|--:|
+| The prototype's; 2σ | 427 | 8.6% | 2.3% |
+| Half of the best list's score subtracted, not an eighth; 1.5σ | 370 | 7.2% | 1.9% |
+| The same; 1.2σ (chosen) | 385 | 7.1% | 1.6% |
+| 0.7 subtracted, three lists a row; 0.6σ | 684 | 4.0% | 1.1% |
+
+A low entry margin spends the permitted misses evenly, on rows near the threshold. But no shape reached a 5th percentile of 0.85 as cheaply as two more steps of effort, so the calibration asks for that
+percentile, and the mean ends above its target.
+
+## What gained nothing
+
+| Change | Effect at recall 0.95 |
+|---|---|
+| SOAR's λ of 0.7 or 3 instead of 1.5; 16 or 64 candidates instead of 32 | Within 8% of the blocks |
+| Three lists a row instead of four | The same time, 9% less memory; at 0.99, 6% more blocks and 40% more lists |
+| Twice the lists; twice the groups | The same total of blocks, and a definition of twice the size; 4% fewer blocks |
+| Caps that use the 4th or 16th best list, or a quadratic term | The same tail |
+
+## Ten million rows
+
+A definition for more than 16 GiB of float vectors ranks by the int8 estimate and reports it, so a search reads no float. With the `disk` engine, vectors beyond 1 GiB and the exact index's codes are in
+nameless mapped files.
+
+The first run at 10M × 768 never reached a search. After 8,900 CPU s the *exact* index was still being built; its search for anchors makes up to 12,000 exact searches, at each growth by a quarter.
+A vector with a recall now keeps the exact layout that it had at 128 MiB of codes.
+
+## Filters
+
+Random filters on `minilm`, each at its own effort for a mean recall of 0.95. Unfiltered searches needed 27, and took 149 µs in the same run.
+
+| Matching rows | 1 in 2 | 1 in 10 | 1 in 30 | 1 in 100 | 1 in 1,000 |
+|---|--:|--:|--:|--:|--:|
+| Effort; µs | 26; 235 | 25; 365 | 25; 616 | 27; 1,659 | 30; 281 |
+
+At 1 in 100 the lists were tried first and gave up, so the matches are now scored directly up to 15√N instead of 6√N. We had expected filters to need the effort of recall 0.99, as in the prototype.
+At that effort, the tenth of `local-real`'s reads that have a filter took 45% of the search time. Once filters have been sampled, the calibration uses what they need.
