@@ -107,3 +107,19 @@ Random filters on `minilm`, each at its own effort for a mean recall of 0.95. Un
 
 At 1 in 100 the lists were tried first and gave up, so the matches are now scored directly up to 15√N instead of 6√N. We had expected filters to need the effort of recall 0.99, as in the prototype.
 At that effort, the tenth of `local-real`'s reads that have a filter took 45% of the search time. Once filters have been sampled, the calibration uses what they need.
+
+## Against faiss and ScaNN
+
+`scripts/vectors/run measure_peers`, at `92e0e70`: three rounds in one run, on six cores of the busy machine. The first 1,024 queries chose each setting, and 3,072 others were measured.
+The peers' times include a Python call. The ratios compare medians.
+
+| Set | Target | genpin: recall; µs | faiss's best: µs | ScaNN's best: µs | × faiss (target 8) | × ScaNN (target 2) |
+|---|--:|---|---|---|--:|--:|
+| `minilm` | 0.95 | 0.954; 137, 129, 193 | HNSW32: 638, 500, 620 | 741, 699, 669 | 4.5 | 5.1 |
+| | 0.99 | 0.992; 402, 338, 466 | HNSW32: 2,818, 2,290, 2,688 | 1,653, 1,841, 1,830 | 6.7 | 4.6 |
+| `mpnet` | 0.95 | 0.959; 134, 149, 133 | IVF fast-scan: 547, 565, 557 | 574, 619, 677 | 4.2 | 4.6 |
+| | 0.99 | 0.992; 245, 284, 259 | HNSW32 with SQ8: 1,434, 1,529, 1,387 | 1,439, 1,549, 1,867 | 5.5 | 6.0 |
+
+The target against faiss is missed: it would need 70 to 80 µs, the time of the memory reads alone on this processor. The prototype itself was not run on these sets; its ranking is the first row of the table of the worst queries.
+
+The AVX-512 kernels come from the same generator as the AVX2 ones, but **were never run**: no machine had the instructions. The arm64 kernels passed the kernel tests and the test of fixed bits under QEMU, and were not timed.
