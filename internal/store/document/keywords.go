@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -106,10 +107,10 @@ func (k *keywordIndex) getRefusal() error {
 func (k *keywordIndex) applyMutation(generation uint64, mutation mvcc.Mutation) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	switch k.refusal {
-	case nil:
+	switch {
+	case k.refusal == nil:
 		return k.replaceDocument(generation, &mutation)
-	case errBuildingKeywords:
+	case errors.Is(k.refusal, errBuildingKeywords):
 		mutation.Key = bytes.Clone(mutation.Key)
 		mutation.Value = bytes.Clone(removeVector(mutation.Value))
 		k.queued = append(k.queued, mvcc.Version{Mutation: mutation, Generation: generation})
