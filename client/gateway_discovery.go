@@ -37,8 +37,10 @@ func (d *gatewayDirectory) selectAddresses(listed []string) []string {
 func (c *Client) followGateways() {
 	directory := gatewayDirectory{configured: c.options.Gateways}
 	isFailing := func(e *endpoint) bool { return e.isAvoided.Load() && !e.isRemoved.Load() }
-	for wait.Sleep(c.lifetime, addressRefreshInterval) == nil {
+	// The first list must be fetched at once, because a change of it would keep the client from ever following.
+	for c.lifetime.Err() == nil {
 		c.refreshGateways(&directory)
+		_ = wait.Sleep(c.lifetime, addressRefreshInterval)
 		if directory.isFollowing && slices.ContainsFunc(c.gateways.listEndpoints(), isFailing) {
 			continue
 		}

@@ -63,7 +63,7 @@ func (p *progress) setRoundTrips(getRoundTrip func(site string) time.Duration) {
 // updateSites finds the slow sites. One slow host does not make its site slow, but a slow link does, and then no
 // replica behind it may delay a publication again by catching up for a moment.
 func (p *progress) updateSites(now time.Duration) {
-	if len(p.sites) < 2 {
+	if hasNoSites := len(p.sites) == 1 && p.sites[""] != nil; hasNoSites {
 		return
 	}
 	for _, s := range p.sites {

@@ -39,7 +39,7 @@ func (r *rebuild) listPending(ctx context.Context) (status *genpinv1.ClusterStat
 	if err := r.dialer.RefreshMembers(ctx); err != nil {
 		return nil, []string{err.Error()}
 	}
-	status, err := callAdmin(ctx, r, genpinv1.AdminServiceClient.GetStatus, &genpinv1.GetStatusRequest{OmitSourceCheckpoints: true})
+	status, err := r.getStatus(ctx)
 	if err != nil {
 		return nil, []string{err.Error()}
 	}

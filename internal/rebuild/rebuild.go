@@ -2,9 +2,10 @@
 //
 // The new nodes copy their data by themselves. A rebuild only changes the records of the cluster, and waits:
 //
-//  1. It replaces each lost outbox node, coordinator and gateway in the membership.
-//  2. It waits until the new members vote, the new hosts serve their shards and the new gateways are healthy.
-//  3. It drains the lost hosts.
+//  1. It drains the lost hosts, while the coordinator leader still has them in its cluster file.
+//  2. It replaces each lost outbox node, coordinator and gateway in the membership.
+//  3. It waits until the new members vote, the new hosts serve their shards and the new gateways are healthy.
+//  4. It repeats step 1, which the leader refuses at first for the last replica of a shard.
 //
 // It keeps no state, and each step is idempotent, so repeating it resumes it. It removes no node that answers.
 package rebuild
@@ -19,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"go.yaml.in/yaml/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
@@ -77,13 +79,23 @@ func RebuildSite(ctx context.Context, options Options) (status *genpinv1.Cluster
 	if err := r.dialer.RefreshMembers(ctx, cluster.ListAddresses(r.listOtherNodes())...); err != nil {
 		return nil, err
 	}
-	if err := r.replaceMembers(ctx); err != nil {
+	changes, err := r.planMembers(ctx)
+	if err != nil {
 		return nil, err
+	}
+	if err := r.drainLostHosts(ctx); err != nil {
+		r.Logger.Warn("a lost host is drained once the new ones serve", "error", err)
+	}
+	for _, change := range changes {
+		r.Logger.Info("changing the members", "add", change.Add.Name, "remove", change.Remove)
+		if err := r.dialer.ChangeMembers(ctx, change.viewIndex, change.Change); err != nil {
+			return nil, err
+		}
 	}
 	if status, err = r.waitForNodes(ctx); err != nil {
 		return nil, err
 	}
-	return status, r.drainLostHosts(ctx, status)
+	return status, r.drainLostHosts(ctx)
 }
 
 // listOtherNodes returns the outbox nodes, coordinators and gateways that Config has at the other sites.
@@ -110,7 +122,7 @@ func callFirst[Response any](ctx context.Context, dialer *node.Dialer, names []s
 			return response, nil
 		}
 		code := apierror.FromError(err).Code
-		if err = fmt.Errorf("node %s: %w", name, err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+		if err = fmt.Errorf("node %s: %w", name, apierror.FromError(err)); code != codes.Unavailable && code != codes.DeadlineExceeded {
 			break
 		}
 	}
@@ -126,12 +138,18 @@ func (r *rebuild) fetchRunningConfig(ctx context.Context) (*cluster.Config, erro
 	if err != nil {
 		return nil, fmt.Errorf("no node of another site has sent its configuration: %w", err)
 	}
-	running, err := cluster.Parse("the cluster's configuration", response.Content)
+	// The locations in that file are those of the other node's machine.
+	var keys map[string]any
+	if err := yaml.Unmarshal(response.Content, &keys); err != nil || keys == nil {
+		return nil, fmt.Errorf("the cluster's configuration is no YAML mapping: %w", err)
+	}
+	keys["backup_url"] = r.Config.BackupURL
+	keys["security"] = r.Config.Security
+	content, err := yaml.Marshal(keys)
 	if err != nil {
 		return nil, err
 	}
-	running.Security = r.Config.Security
-	return running, nil
+	return cluster.Parse("the cluster's configuration", content)
 }
 
 // checkHealth returns an error if the node does not answer.
@@ -167,23 +185,17 @@ func (r *rebuild) findLostNodes(ctx context.Context, nodes []membership.Member) 
 	return isLost, ctx.Err()
 }
 
-func (r *rebuild) replaceMembers(ctx context.Context) error {
+func (r *rebuild) planMembers(ctx context.Context) ([]memberChange, error) {
 	members := r.dialer.GetMembers()
 	isLost, err := r.findLostNodes(ctx, members.ListNodes())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	changes, err := planChanges(r.Config, r.Site, members, func(name string) bool { return isLost[name] })
-	if err != nil {
-		return err
-	}
-	for _, change := range changes {
-		r.Logger.Info("changing the members", "add", change.Add.Name, "remove", change.Remove)
-		if err := r.dialer.ChangeMembers(ctx, change.viewIndex, change.Change); err != nil {
-			return err
-		}
-	}
-	return nil
+	return planChanges(r.Config, r.Site, members, func(name string) bool { return isLost[name] })
+}
+
+func (r *rebuild) getStatus(ctx context.Context) (*genpinv1.ClusterStatus, error) {
+	return callAdmin(ctx, r, genpinv1.AdminServiceClient.GetStatus, &genpinv1.GetStatusRequest{OmitSourceCheckpoints: true})
 }
 
 // callAdmin calls a gateway, preferably one of another site.
@@ -205,7 +217,11 @@ func callAdmin[Request, Response any](ctx context.Context, r *rebuild,
 }
 
 // drainLostHosts takes their shards from the lost hosts that the running cluster file or status names.
-func (r *rebuild) drainLostHosts(ctx context.Context, status *genpinv1.ClusterStatus) error {
+func (r *rebuild) drainLostHosts(ctx context.Context) error {
+	status, err := r.getStatus(ctx)
+	if err != nil {
+		return err
+	}
 	hostsByName := map[string]membership.Member{}
 	for _, spec := range r.running.ListNodes() {
 		if spec.Role == cluster.RoleStore {
@@ -213,19 +229,31 @@ func (r *rebuild) drainLostHosts(ctx context.Context, status *genpinv1.ClusterSt
 		}
 	}
 	for _, replica := range status.FindLeader().GetReplicas() {
-		identity := replica.Report.GetIdentity()
-		hostsByName[identity.GetNode()] = membership.Member{Name: identity.GetNode(), Address: identity.GetAddress(), Site: identity.GetSite()}
+		// A host that has not reported to this leader is listed by name only.
+		if identity := replica.Report.GetIdentity(); identity.GetAddress() != "" {
+			hostsByName[identity.Node] = membership.Member{Name: identity.Node, Address: identity.Address, Site: identity.Site}
+		}
 	}
 	isLost, err := r.findLostNodes(ctx, slices.Collect(maps.Values(hostsByName)))
 	if err != nil {
 		return err
 	}
+	var errs []error
 	for _, name := range slices.Sorted(maps.Keys(isLost)) {
-		r.Logger.Info("draining a lost host", "host", name)
 		request := &genpinv1.MoveShardsRequest{From: []string{name}, WithoutReplacement: true}
-		if _, err := callAdmin(ctx, r, genpinv1.AdminServiceClient.MoveShards, request); err != nil {
-			return fmt.Errorf("drain the lost host %s: %w", name, err)
+		response, err := callAdmin(ctx, r, genpinv1.AdminServiceClient.MoveShards, request)
+		if err != nil && !isUnknownHost(err) {
+			errs = append(errs, fmt.Errorf("drain the lost host %s: %w", name, err))
+		} else if len(response.GetChanges()) > 0 {
+			r.Logger.Info("drained a lost host", "host", name)
 		}
 	}
-	return nil
+	return errors.Join(errs...)
+}
+
+// isUnknownHost reports whether a drain failed because the leader has never heard of the host. Every other refusal
+// names a field.
+func isUnknownHost(err error) bool {
+	failure := apierror.FromError(err)
+	return failure.Reason == apierror.InvalidArgument && failure.Metadata[apierror.KeyField] == ""
 }

@@ -123,7 +123,7 @@ func TestStatusPage(t *testing.T) {
 		require.NoError(t, os.WriteFile(*screenshotPath, picture, 0o644))
 	}
 
-	waitForText(browser, t, "#sites", "no: coordinators would have 0 of 1 members")
+	waitForText(browser, t, "#sites", "msawaitedno: coordinators would have 0 of 1 members")
 
 	const markup = "<img src=x>"
 	_, err := c.client.BeginBackfill(ctx, genpinv1.Store_STORE_GRAPH, markup)

@@ -67,7 +67,7 @@ func (s *Shard) fetchCheckpoint(ctx context.Context, peer *genpinv1.ReplicaRoute
 	if err != nil {
 		return nil, err
 	}
-	var input io.Reader = checkpoint.NewTransferReader(stream)
+	input := checkpoint.NewTransferReader(stream)
 	if peer.Site != s.node.Spec.Site {
 		input = paceTransfer(ctx, input, connection, notifyRead)
 	}

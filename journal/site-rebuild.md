@@ -1,0 +1,28 @@
+# Rebuilding a site
+
+**Problem.** A lost site of the `sites` profile took six `genpin member` commands and three drains, and its hosts copied at whatever rate TCP reached, over the links that carry Raft and confirmations.
+
+## The command
+
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What names the new nodes | Flags; nodes that announce themselves; an edited cluster file | The file. The new nodes start from it anyway, and a node that is not a member yet cannot announce itself |
+| Which nodes go | All that the file lacks; only those that also do not answer | The second. Nodes that joined with `--join` are in no file |
+| Groups | Follow the file; one new member for each lost one, or an error | The second. An outdated file would otherwise change a group's size. It is also refused by its retired names |
+| Who copies | The command moves shards; hosts start with their shards | The hosts. The copy then needs no running command, and a rebuild at the old addresses is paced too |
+
+The lost hosts were first drained last. A new coordinator that leads by then has never heard of them, and refused. They are now drained first, and again at the end for a shard whose last
+replica was lost. A host that had joined, and has not reported to the present leader, has no known site; it stays in `genpin status` until it is drained by hand.
+
+Clients must learn the new gateways, or the rebuilt site's applications keep reading from another site. Following the cluster's list always would move a client off its proxy, or a batch job
+off its own gateway. So only a client that was given every gateway follows. The first version fetched the list after a second, and never followed if it had changed by then.
+
+## Pacing
+
+| Option | Verdict |
+|---|---|
+| A configured rate for each host | Rejected. It is wrong for 3 hosts or for 64, and the link is shared |
+| A rate for the site, divided by its hosts | Rejected. Replacing one host of 64 would get a 64th |
+| **Each transfer yields to queueing delay** | Chosen. The receiver probes the sender every 50 ms, adds 0.5 MiB/s, and takes a quarter off while the least of three round trips is 5 ms above the lowest. It needs no setting, and also yields to a saturated sender |
+
+The outbox node's copy of the log is not paced. Its size is bounded by the trim.
