@@ -103,6 +103,7 @@ func (j *joinFlags) loadConfig(ctx context.Context, name string, options *node.O
 	options.IsJoining = !slices.Contains(listOwnGroup(fetched, j.Spec), name)
 	options.Views = fetched.Views
 	if j.Spec.Role == cluster.RoleGateway {
+		logger.Info("registering with the coordinators")
 		options.Views, err = j.RegisterGateway(ctx, config, fetched.Views)
 		return config, err
 	}

@@ -68,7 +68,9 @@ If NAME is down, erase its data directory before you start it again.`,
 func skipMember(ctx context.Context, config *cluster.Config, dialer *node.Dialer, lostName string) (skipMemberResult, error) {
 	result := skipMemberResult{Member: lostName, GroupsByNode: map[string][]string{}, UnreachableNodes: map[string]string{}}
 	views := dialer.GetMembers().ListViews()
-	index := slices.IndexFunc(views, func(view membership.View) bool { return view.FindByName(lostName).ID != 0 })
+	index := slices.IndexFunc(views, func(view membership.View) bool {
+		return view.FindByName(lostName).ID != 0 || view.FindRemoved(lostName).ID != 0
+	})
 	if index < 0 {
 		return result, fmt.Errorf("cluster %q has no outbox node or coordinator named %q", config.ClusterID, lostName)
 	}
@@ -124,8 +126,13 @@ func writeAwaitedMembers(writer io.Writer, status *genpinv1.ClusterStatus) {
 			fmt.Fprintf(writer, "disk problem\t%s\n", blocker)
 		}
 	}
-	for _, name := range slices.Sorted(maps.Keys(status.UnreachableNodes)) {
-		if slices.Contains(awaited, name) {
+	isReachable := func(name string) bool {
+		return slices.ContainsFunc(status.Coordinators, func(other *genpinv1.CoordinatorStatus) bool { return other.Node == name }) ||
+			slices.ContainsFunc(status.OutboxNodes, func(other *genpinv1.OutboxStatus) bool { return other.Node == name })
+	}
+	slices.Sort(awaited)
+	for _, name := range slices.Compact(awaited) {
+		if !isReachable(name) {
 			fmt.Fprintf(writer, "waiting for\t%s: start it, or if its disk is lost for good, run: genpin skip-member %s --config CLUSTER_FILE\n", name, name)
 		}
 	}

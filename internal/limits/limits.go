@@ -60,6 +60,8 @@ const (
 	MaxCallsPerConnection   = 8192     // further calls wait in the client
 	MaxInputLineBytes       = 64 << 20 // one line of a JSON Lines file
 	MaxPartitionCount       = 256
+	MaxMemberCount          = 9    // of a Raft group, not counting leaving members
+	MaxGatewayCount         = 1024 // added or removed ones that a view records; the oldest removed ones are forgotten
 )
 
 // Outbox.

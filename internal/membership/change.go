@@ -4,13 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-)
 
-const (
-	// MaxMemberCount bounds a group, not counting its leaving members.
-	MaxMemberCount = 9
-	// MaxGatewayCount bounds the added and removed gateways that a view records. It forgets the oldest removed ones first.
-	MaxGatewayCount = 1024
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 // Change adds a member, removes one, or does both, which replaces the removed one. Repeating it has no effect.
@@ -70,8 +65,8 @@ func (v *View) changeMembers(added Member, removedName string) (err error) {
 			remainingCount++
 		}
 	}
-	if remainingCount == 0 || added.Name != "" && remainingCount > MaxMemberCount {
-		return fmt.Errorf("the group would have %d members, expected 1 to %d", remainingCount, MaxMemberCount)
+	if remainingCount == 0 || added.Name != "" && remainingCount > limits.MaxMemberCount {
+		return fmt.Errorf("the group would have %d members, expected 1 to %d", remainingCount, limits.MaxMemberCount)
 	}
 	return nil
 }
@@ -135,10 +130,10 @@ func (v *View) changeGateways(added Member, removedName string) error {
 			v.gateways = append(v.gateways, gateway)
 		}
 	}
-	for len(v.gateways) > MaxGatewayCount {
+	for len(v.gateways) > limits.MaxGatewayCount {
 		index := slices.IndexFunc(v.gateways, func(gateway Member) bool { return gateway.State == StateLeaving })
 		if index < 0 {
-			return fmt.Errorf("%d gateways were added, which is the limit; remove those that no longer run", MaxGatewayCount)
+			return fmt.Errorf("%d gateways were added, which is the limit; remove those that no longer run", limits.MaxGatewayCount)
 		}
 		v.gateways = slices.Delete(v.gateways, index, index+1)
 	}

@@ -61,8 +61,26 @@ func (j *Joiner) NewConfig(fetched *membershippb.GetClusterFileResponse) (*clust
 			return nil, fmt.Errorf("the name %q belongs to a node of another role, store or outbox set", j.Spec.Name)
 		}
 	}
+	if err := j.checkAddress(config, fetched.Views); err != nil {
+		return nil, err
+	}
 	config.Security = j.Security
 	return config.WithNode(j.Spec)
+}
+
+// checkAddress refuses the name of an outbox node or coordinator that its peers would call at another address.
+func (j *Joiner) checkAddress(config *cluster.Config, views *membershippb.MembershipViews) error {
+	initial, err := config.NewMembership()
+	if err != nil {
+		return err
+	}
+	registry := newMemberRegistry(initial)
+	err = registry.mergeViews(views)
+	if member := registry.GetMembers().FindNode(j.Spec.Name); member.ID != 0 && member.Address != j.Spec.Address {
+		return fmt.Errorf("the member %q has the address %s, not %s; give this node another name, and run `genpin member replace`",
+			member.Name, member.Address, j.Spec.Address)
+	}
+	return err
 }
 
 // RegisterGateway records the node in the cluster, so that clients learn of it, and the coordinators wait for it before

@@ -168,6 +168,9 @@ func (s *simulation) applyChange(added uint64, removed *simulatedNode) {
 }
 
 func TestSimulationFindsNoViolationWhileMembersChange(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the simulation has one goroutine, so the race detector only slows it")
+	}
 	for _, size := range []int{1, 3, 5} {
 		t.Run(fmt.Sprint(size), func(t *testing.T) {
 			t.Parallel()

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -48,7 +49,8 @@ func (h *Host) SkipMember(ctx context.Context, name string) (groups []string, er
 	if err := wait.Receive(ctx, h.started); err != nil {
 		return nil, err
 	}
-	lost := h.getView().FindByName(name).ID
+	// Logs that were all rolled back may wait for a member that has been removed since.
+	lost := cmp.Or(h.getView().FindByName(name).ID, h.getView().FindRemoved(name).ID)
 	if lost == 0 || lost == h.id {
 		return nil, status.Errorf(codes.InvalidArgument, "member is %q, expected one of %q other than %q", name, h.getView().ListNames(), h.config.Name)
 	}

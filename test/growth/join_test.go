@@ -76,6 +76,12 @@ func TestNodesJoinWithoutAClusterFile(t *testing.T) {
 		t.Cleanup(kill)
 		return kill
 	}
+	output, err := exec.CommandContext(ctx, clustertest.GetBinary(t), "coordinator", "--name", "coordinator-0", "--join", contacts,
+		"--address", joiners[1].Address, "--http-address", joiners[1].HTTPAddress, "--data-directory", t.TempDir(),
+		"--tls-directory", config.Security.TLSDirectory).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "give this node another name")
+
 	var kills []func()
 	for index, spec := range joiners {
 		founderName := config.ListNodes()[index].Name

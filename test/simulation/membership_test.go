@@ -174,6 +174,29 @@ func TestReplacedCoordinatorsResumeFromEmptyDisks(t *testing.T) {
 	})
 }
 
+func TestCoordinatorsWithDisksFromBeforeAReplacementCanSkipTheRemovedOne(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{CoordinatorCount: 3}, func(c *lostMemberCluster) {
+		c.requireService()
+		disks := map[string]*simdisk.Disk{"coordinator-0": c.CopyDisk("coordinator-0"), "coordinator-1": c.CopyDisk("coordinator-1")}
+		c.ReplaceMember("coordinator-2", "coordinator-3", "")
+		c.requireService()
+		c.Kill("coordinator")
+		disks["coordinator-3"] = simdisk.New()
+		for name, disk := range disks {
+			c.SwapDisk(name, disk)
+		}
+		c.Start("coordinator-0", "coordinator-1", "coordinator-3")
+		c.WaitForOutput("status", "", "genpin skip-member coordinator-2")
+		c.WaitForOutput("skip-member coordinator-2", "", "no longer waits for coordinator-2")
+		c.requireService()
+		c.WaitUntilServing("coordinator-3")
+		// The voters follow the current view again, so one of them may fail.
+		time.Sleep(time.Second)
+		c.Kill("coordinator-0")
+		c.requireService()
+	})
+}
+
 func TestSkipMemberLetsTheDemotedMemberVoteAgain(t *testing.T) {
 	runMembershipScenario(t, cluster.Shape{OutboxNodeCount: 3, CoordinatorCount: 3}, func(c *lostMemberCluster) {
 		c.requireService()
