@@ -109,6 +109,14 @@ func (d *OverloadDetector) ShouldRefuse(turnCount int) bool {
 	return true
 }
 
+// ObserveExpiry records that a read was refused after waiting for waitTime in a queue of length. Clients with a fixed number
+// of reads keep a queue from growing, so this is the only sign of their overload.
+func (d *OverloadDetector) ObserveExpiry(waitTime time.Duration, length int) {
+	if waitTime > onsetQueueDelay/2 && length > d.admittedTurns {
+		d.hasRefused = true
+	}
+}
+
 // ShouldThrottle decides, during overload, whether a client whose next read would start after turnCount others is asked to withhold reads.
 // That begins long before reads are refused, because a refusal costs two messages and the request
 // to throttle, which accompanies a result, none.

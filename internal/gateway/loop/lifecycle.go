@@ -126,6 +126,7 @@ func (l *Loop) startQueuedReads() {
 			l.finishRead(t, errCanceled)
 		case l.now-t.phaseStart > t.deadline-l.now:
 			// A read that started now might reach its deadline, with an error that names a healthy shard.
+			l.overload.ObserveExpiry(l.now-t.phaseStart, l.queue.GetRunnableCount())
 			l.finishRead(t, errOverloaded)
 		case t.attempt != 0:
 			l.resumeAttempt(t)

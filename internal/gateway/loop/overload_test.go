@@ -73,6 +73,18 @@ func TestOverloadKeepsGoodputAndRefusesQuickly(t *testing.T) {
 	}
 }
 
+// 4,000 callers each send their next read 10 ms after a result, so the queue is long and does not grow.
+func TestStandingQueueOfAClosedLoopIsOverload(t *testing.T) {
+	s := newSimulation(t, topology{capacity: 2000})
+	w := &workload{parts: withFeatures, timeout: time.Second, clients: newClients(4)}
+	for range 300 {
+		s.sendBurst(w, 4000-len(s.pending))
+		s.advanceTime(10 * time.Millisecond)
+	}
+	require.True(t, s.loop.IsOverloaded())
+	require.Less(t, w.getLatency(1, 2*time.Second), w.timeout/2, "expected no read to wait in the queue until it is refused")
+}
+
 func TestOverloadSparesAClientBelowItsShare(t *testing.T) {
 	s := newSimulation(t, topology{capacity: 10_000})
 	heavy := &workload{parts: withFeatures}
