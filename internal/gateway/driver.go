@@ -41,7 +41,7 @@ type driver struct {
 	// overflow takes the reads that are too large for this loop. It is nil if there are none.
 	overflow     *driver
 	isOverloaded atomic.Bool
-	// busyTime is the time.Duration of the steps since the loopPool last took it.
+	// busyTime is the CPU time of the steps since the loopPool last took it.
 	busyTime atomic.Int64
 	// largeWork is set for the loop of large reads. Its steps hold that lock, on goroutines of their own.
 	largeWork *largeWorkLock
@@ -52,6 +52,7 @@ type driver struct {
 
 	// The remaining fields belong to the goroutine that has set isRunning.
 	loop    *loop.Loop
+	meter   stepMeter
 	taken   inbox
 	now     time.Duration
 	alarm   wait.Alarm
@@ -111,6 +112,7 @@ func (d *driver) start(ctx context.Context, dialer *node.Dialer, options loop.Op
 		l.link = newLink(ctx, dialer, name, address, method, l.postResponse)
 		return l
 	}
+	d.meter.getThreadTime = wait.GetThreadTime
 	d.isRunning = true
 	var err error
 	if d.alarm, err = wait.NewAlarm(ctx, func() { d.postInput(func(*inbox) {}) }); err != nil {
@@ -179,10 +181,11 @@ func (d *driver) runSteps() {
 	output := d.output
 	nextOutput := stepOutputPool.Get().(*stepOutput)
 	for {
+		d.meter.beginStep()
 		d.applyInputs()
 		wakeAt := d.loop.EndStep()
 		endTime := d.clock.getTime()
-		d.busyTime.Add(int64(endTime - d.now))
+		d.busyTime.Add(int64(d.meter.endStep(endTime - d.now)))
 		d.setAlarm(wakeAt, endTime)
 		if isOverloaded := d.loop.IsOverloaded(); isOverloaded != d.isOverloaded.Load() {
 			d.isOverloaded.Store(isOverloaded)

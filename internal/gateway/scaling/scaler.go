@@ -30,7 +30,7 @@ type Scaler struct {
 // GetLoopCount returns how many loops should take new reads.
 func (s *Scaler) GetLoopCount() int { return max(min(s.loopCount, s.MaxLoopCount), s.MinLoopCount, 1) }
 
-// ObservePeriod takes the time that all loops together have spent in steps during a period that took elapsed.
+// ObservePeriod takes the CPU time that all loops together have spent in steps during a period that took elapsed.
 func (s *Scaler) ObservePeriod(busyTime, elapsed time.Duration) {
 	load := float64(busyTime) / float64(max(elapsed, time.Millisecond))
 	s.loopCount = s.GetLoopCount()
