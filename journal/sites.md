@@ -53,6 +53,16 @@ simulated losses of the leaders' site, the sequencer or a partition split its vo
 trip more between the ranks, none did: appends pause for 0.84 to 0.97 s instead of up to 1.32, and default reads are above 250 ms
 for 0.19 s instead of up to 0.63.
 
+## A saturated link (K840)
+
+A slow site passed with a small log. With a log six times its link's bandwidth, publication paused for 3.9 s, an append took
+6.2 s, and 1,268 reads at the other sites failed. The leader did decide to hand over after 0.7 s. But a handover follows the log
+that is queued in the link, while heartbeats overtake that on their second stream, and kept the followers from campaigning.
+
+A leader that resigned would not help, because its heartbeats are in the queue already. So the followers decide: one that has
+just lost the leader's site, and reaches a majority without it, ignores the leader and campaigns. The pre-vote keeps one
+follower from deposing a leader alone. The same run then paused publication for 0.63 s, and failed no read at the other sites.
+
 ## Lag
 
 The two existing limits became the two scales: 8 ms against the median at the same site, and 100 ms plus the site's round

@@ -21,8 +21,10 @@ type Reach struct {
 	// timing.StabilityPeriod.
 	SiteCount       int
 	StableSiteCount int
-	// HasLostSite is set for timing.StabilityPeriod after a site has become unreachable. It is not sent to other members.
-	HasLostSite bool
+	// HasLostSite is set for timing.StabilityPeriod after a site has become unreachable. UnreachableMembers has bit n
+	// set if the member with id n is at an unreachable site. Neither is sent to other members.
+	HasLostSite        bool
+	UnreachableMembers uint64
 	// IsPreferred is set at the cluster's preferred_site.
 	IsPreferred bool
 	// Distance is twice the round trip to the nearest majority, because an append and a publication each take two

@@ -73,6 +73,11 @@ func (m *SiteMonitor) GetReach(view membership.View) leadership.Reach {
 			reach.StableSiteCount++
 		}
 	}
+	for _, member := range view.ListMembers() {
+		if _, isReachable := roundTripBySite[member.Site]; !isReachable {
+			reach.UnreachableMembers |= 1 << member.ID
+		}
+	}
 	reach.SiteCount = len(roundTripBySite)
 	reach.Distance = leadership.ComputeDistance(view, roundTripBySite)
 	return reach

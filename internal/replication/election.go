@@ -109,6 +109,15 @@ func (m *member) observeDisconnect(peer uint64) {
 	}
 }
 
+// isBehindLostLink reports whether this member has just lost the site of leader, and reaches a majority without it. It
+// then takes the leader for silent. A saturated link still delivers heartbeats, ever later, and would deliver a handover
+// only after the log that is queued in it.
+func (m *member) isBehindLostLink(leader uint64) bool {
+	reach := m.election.fitness.Reach
+	unreachable := memberSet(reach.UnreachableMembers)
+	return reach.HasLostSite && unreachable.contains(leader) && m.configuration.voters.hasQuorum(^unreachable)
+}
+
 func (m *member) observeSoftState(state *raft.SoftState) {
 	wasLeader := m.election.isLeader
 	m.election.leader, m.election.isLeader = state.Lead, state.RaftState == raft.StateLeader
@@ -129,6 +138,9 @@ func (m *member) tickElection() {
 		m.node.Tick()
 		m.transferLeadership()
 		return
+	}
+	if m.isBehindLostLink(m.election.leader) {
+		m.observeDisconnect(m.election.leader)
 	}
 	// With quicker heartbeats the leader's lease expires sooner. The leader keeps its own timeout, to hear a distant majority.
 	for range heartbeatTicks / m.getHeartbeatTicks() {

@@ -326,6 +326,9 @@ func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 	messageType := incoming.GetType()
 	isFromLeader := incoming.GetTerm() >= m.log.hardState.term &&
 		(messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat || messageType == raftpb.MsgSnap)
+	if isFromLeader && m.isBehindLostLink(incoming.GetFrom()) {
+		return
+	}
 	if isFromLeader {
 		m.election.lastLeaderTerm = incoming.GetTerm()
 		m.resetElectionTimer()

@@ -342,3 +342,24 @@ func TestReportsLeaveASiteThroughItsCoordinator(t *testing.T) {
 		require.Less(c.T, measureDirectBytes(), maxProbeBytes)
 	})
 }
+
+// A saturated link delivers the leader's heartbeats without a gap, but ever later, and so does it a handover.
+func TestFollowersReplaceALeaderBehindASaturatedLink(t *testing.T) {
+	runAtSites(t, simulation.Options{}, simulation.SiteRoundTrips, func(c *simulation.Cluster) {
+		const step = 50 * time.Millisecond
+		load := recordSiteLoad(c, time.Second, allSites[1:], func() {
+			time.Sleep(time.Second)
+			for queueDelay := step; queueDelay <= 3*time.Second; queueDelay += step {
+				for _, site := range allSites[1:] {
+					c.SetRoundTrip([]string{"site-0"}, []string{site}, 40*time.Millisecond+2*queueDelay)
+				}
+				time.Sleep(step)
+			}
+			time.Sleep(2 * time.Second)
+		})
+		for _, site := range allSites[1:] {
+			load.requireAvailability(site)
+		}
+		load.requireLinearizableReads()
+	})
+}
