@@ -35,3 +35,29 @@ A paused peer fills the ring and then the socket, as before. The memory is seale
 Local streams are no longer compressed, which took 1.8 cores at 1,000,000 events/s.
 
 The simulation and the race detector do not run this code: one has no descriptors, and the other cannot relate two mappings. The audit and `test/faults` do.
+
+## Gain, by itself
+
+One build with and without the offer, alternating, three runs each of 4 to 5 s with 200,000 customers, on 32 otherwise idle virtual CPUs. No read failed.
+
+| Profile | Transport | Server cores | p50, ms | p99, ms |
+|---|---|---|---|---|
+| `local` | Sockets | 13.1, 12.5, 13.5 | 1.8, 1.7, 1.8 | 7.2, 5.6, 7.2 |
+| | Shared memory | 10.3, 10.4, 11.3 | 1.6, 1.7, 1.8 | 5.4, 5.6, 6.1 |
+| `peer` on six CPUs, 30,000 reads/s | Sockets | 4.6, 4.6, 4.6 | 2.2, 2.3, 2.8 | 7.5, 7.6, 11.8 |
+| | Shared memory | 4.3, 4.3, 4.4 | 1.7, 1.7, 1.7 | 6.3, 5.6, 6.0 |
+| The same, 50,000 reads/s | Sockets | 5.8, 5.7, 5.7 | 49, 23, 160 | 170, 84, 348 |
+| | Shared memory | 5.7, 5.4, 5.4 | 33, 13, 10 | 120, 75, 48 |
+
+Half of the gain on `local` is in the gateways. A cluster with one node on each machine gains nothing.
+
+## What remains
+
+The target of 6 cores and 4 ms is missed. One profile of `local` with shared memory, in cores:
+
+| Search | The roles' other code | Go's scheduler and poller | Notifying a sleeping reader | Emptying the pipes | Log writes and fsyncs | Monitor thread | Other | Sum |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 2.8 | 4.6 | 2.2 | 0.7 | 0.2 | 0.2 | 0.15 | 0.2 | 11.0 |
+
+With free messages, 7.8 cores would remain. So no transport or batching reaches the target on this CPU: the search and the gateway's own work must shrink too.
+On `peer` at 50,000 reads/s the document host alone takes 3.0 to 3.2 of the six cores.
