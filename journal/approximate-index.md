@@ -122,4 +122,5 @@ The peers' times include a Python call. The ratios compare medians.
 
 The target against faiss is missed: it would need 70 to 80 µs, the time of the memory reads alone on this processor. The prototype itself was not run on these sets; its ranking is the first row of the table of the worst queries.
 
-The AVX-512 kernels come from the same generator as the AVX2 ones, but **were never run**: no machine had the instructions. The arm64 kernels passed the kernel tests and the test of fixed bits under QEMU, and were not timed.
+No machine had AVX-512, so those two kernels were neither tuned nor timed. Their machine code ran in the Bochs emulator on random inputs of four widths, and gave the bits of the AVX2 kernels.
+The arm64 kernels passed the kernel tests and the test of fixed bits under QEMU, and were not timed either.
