@@ -138,12 +138,15 @@ func (t *listTable) prefetchList(list uint32) {
 // appendTasks appends a copy of task for each block of list.
 func (t *listTable) appendTasks(tasks []kernel.ScanTask, list uint32, task kernel.ScanTask) []kernel.ScanTask {
 	for reference := t.heads[list].Load(); reference != nil; {
-		task.SlotCount = int16(reference.slotCount.Load())
-		if task.SlotCount > 0 {
-			task.Block = reference.block
+		slotCount := int16(reference.slotCount.Load())
+		if slotCount > 0 {
+			// Copying task after storing its fields would stall on store forwarding.
 			tasks = append(tasks, task)
+			added := &tasks[len(tasks)-1]
+			added.Block = reference.block
+			added.SlotCount = slotCount
 		}
-		if task.SlotCount < kernel.BlockRows {
+		if slotCount < kernel.BlockRows {
 			break
 		}
 		reference = (*blockReference)(unsafe.Add(unsafe.Pointer(reference), unsafe.Sizeof(*reference)))
