@@ -73,7 +73,9 @@ func BenchmarkRealTexts(b *testing.B) {
 	})
 	require.NoError(b, err)
 	defer uncached.Close()
-	buildPlain := func(_ string, vector []float32) *genpinv1.DocumentQuery { return &genpinv1.DocumentQuery{Vector: vector} }
+	buildPlain := func(_ string, vector []float32) *genpinv1.DocumentQuery {
+		return &genpinv1.DocumentQuery{Vector: vector}
+	}
 	c.runClosedLoops(b, "vector", newSearch(c.client, buildPlain))
 	c.runClosedLoops(b, "vector-without-cache", newSearch(uncached, buildPlain))
 	c.runClosedLoops(b, "text", newSearch(c.client, func(text string, _ []float32) *genpinv1.DocumentQuery {
