@@ -47,9 +47,12 @@ effort, until it has found everything. Batches use different generations, and ch
 - That left the 5th percentile of held-out queries at 0.75 to 0.80 (first table). So at most 3% of the sampled searches may be below
   0.85.
 - Filtered searches get one effort, whatever their selectivity. A host knows only its own share of the matches, and an effort that
-  depended on it would make the answer depend on the placement. It is the highest of: what each of three classes of selectivity
-  needs, and what gives unfiltered queries a third of the permitted misses. The second decided in every run, and so covers filters
-  that were never sampled.
+  depended on it would make the answer depend on the placement. It is the highest that any class of selectivity, or any
+  *shape* of filter (the names that it uses), needs.
+- At first a filtered search always got at least the *cautious* effort, at which unfiltered queries have a third of the permitted misses.
+  Random filters need no more effort than no filter, so 10% of the reads then took 45% of the search time. Dropping it as soon as one
+  class had 32 samples failed `test/recall`: a class that was not sampled got 0.931, and filters by topic hid behind the random ones
+  of their class. So shapes are measured apart, and the cautious effort applies until 256 searches of a kind are measured.
 - Stored vectors, without their own row, are queries too. They are the only ones before the first search, and the measure of drift
   that does not depend on the traffic.
 - Training is repeated when half of the rows are new or gone, or stored vectors need twice the work. Recall alone is no sufficient
@@ -77,7 +80,7 @@ With the mean as the only criterion:
 | No filter, repaired | 0.954 (0.80) | 0.953 (0.80) | 0.946 (0.75) |
 | Efforts without and with a filter | 26, 36 | 32, 40 | 28, 36 |
 
-With the bound on the worst searches:
+With the bound on the worst searches, and the cautious effort for every filter:
 
 | Mean (5th percentile) | First definition | Drift | Retraction |
 |---|---|---|---|
@@ -93,9 +96,28 @@ With the bound on the worst searches:
 | Efforts without and with a filter | 27, 36 | 35, 41 | 30, 36 |
 | Trained again | | no | yes |
 
-Each table is one run. The 5th percentile under a filter was 0.90 or more. Retraction *raises* the recall at first, and the training
+With the final rules:
+
+| Mean (5th percentile) | First definition | Drift | Retraction |
+|---|---|---|---|
+| No filter, at once | exact | 0.951 (0.80) | 0.991 (0.95) |
+| No filter, repaired | 0.968 (0.90) | 0.977 (0.90) | 0.960 (0.85) |
+| 1 document in 2 | 0.977 | 0.981 | 0.971 |
+| 1 in 10 | 0.980 | 0.991 | 0.984 |
+| 1 in 50 | 0.977 | 0.992 | 0.988 |
+| 1 in 200 | 0.973 | 0.992 | 0.989 |
+| 1 in 1,000 | 0.963 | 0.993 | 0.996 |
+| 1 topic | **0.949** | 0.985 | 0.964 |
+| 8 topics | 0.967 | 0.985 | 0.960 |
+| Effort, with and without a filter | 30 | 36 | 30 |
+| Seconds until settled | 12 | 18 | 50 |
+
+Each table is one run, and a mean has a standard error of about 0.004. One figure is below the target: a shape with 40 samples is
+calibrated only that precisely. The 5th percentile under a filter was 0.85 or more. Retraction *raises* the recall at first, and the training
 that follows saves time. On the small synthetic set it lowered it, to 0.885.
 
 **Under faults.** `genpin-bench` with `recall=0.9` and 5,000 documents ran the schedules `random` and `empty-disk` while a loop set the recall
 to 1 and back every 7 s: 12 activations, 79,521 checked reads, no violation. A planted bug that ranks by the newest manifest, whatever the
 generation, fails the simulation's tests.
+
+**Not measured:** the p99 of reads and of visibility on a quiet machine while a definition is trained and built.

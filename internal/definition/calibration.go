@@ -1,11 +1,14 @@
 package definition
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
+	"strings"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/predicate"
 )
 
 const (
@@ -15,7 +18,9 @@ const (
 	minClassQueryCount = 32
 	// An effort suffices if the mean recall exceeds the target by this many standard errors.
 	standardErrorCount = 2
-	// Searches of a kind that was not measured get the effort at which the measured ones miss this share of what the
+	// Filtered and unfiltered searches each count as known from this many measured ones on.
+	knownQueryCount = QuerySampleSize / 2
+	// Searches of a kind that is not known get at least the effort at which the others miss this share of what the
 	// target permits. Filters, and queries that are unlike the documents, miss up to three times as much.
 	cautiousMissShare = 1.0 / 3
 	// At most this share of the sampled searches may be below getTailRecall, so that the 5th percentile of all is not.
@@ -58,30 +63,76 @@ func isFiltered(class genpinv1.QueryClass) bool {
 	return class >= genpinv1.QueryClass_QUERY_CLASS_BROAD_FILTER
 }
 
+// GroupByShape divides the queries of one class by the names of the labels and properties that they filter. A filter
+// that correlates with the vectors needs more effort than a random one of its selectivity, and a common mean would hide
+// that. The shapes with too few queries form one group.
+func GroupByShape(queries []*genpinv1.SearchQuery) (groups [][]*genpinv1.SearchQuery) {
+	queriesByShape := map[string][]*genpinv1.SearchQuery{}
+	for _, query := range queries {
+		var names []string
+		for _, set := range query.Filters {
+			// All labels of a set have one name.
+			name, _, _ := strings.Cut(cmp.Or(set.GetLabels()...), "=")
+			names = append(names, name)
+		}
+		predicate.VisitComparisons(query.Predicate, func(comparison *genpinv1.Predicate) {
+			names = append(names, comparison.Label+comparison.Property)
+		})
+		slices.Sort(names)
+		shape := strings.Join(slices.Compact(names), "\x00")
+		queriesByShape[shape] = append(queriesByShape[shape], query)
+	}
+	var rare []*genpinv1.SearchQuery
+	for _, shape := range slices.Sorted(maps.Keys(queriesByShape)) {
+		if group := queriesByShape[shape]; len(group) >= minClassQueryCount {
+			groups = append(groups, group)
+		} else {
+			rare = append(rare, group...)
+		}
+	}
+	if len(rare) > 0 {
+		groups = append(groups, rare)
+	}
+	return groups
+}
+
 // Calibrate returns the lowest efforts at which every class of curves reaches targetRecall, with their measurements.
+// So does each of filterGroups, which divide the filtered classes.
 // previous is the last calibration of the same definition, or nil. Without enough stored queries the efforts are
 // maxEffort.
 func Calibrate(
-	curves map[genpinv1.QueryClass][]Curve, targetRecall float64, maxEffort int, previous *genpinv1.Calibration,
+	curves map[genpinv1.QueryClass][]Curve, filterGroups [][]Curve, targetRecall float64, maxEffort int,
+	previous *genpinv1.Calibration,
 ) *genpinv1.Calibration {
 	curves = maps.Clone(curves)
 	maps.DeleteFunc(curves, func(_ genpinv1.QueryClass, class []Curve) bool { return len(class) < minClassQueryCount })
 	cautiousRecall := 1 - (1-targetRecall)*cautiousMissShare
 	stored := curves[genpinv1.QueryClass_QUERY_CLASS_STORED]
 	storedEffort := findEffort(stored, targetRecall, maxEffort)
-	filteredEffort := findEffort(stored, cautiousRecall, maxEffort)
-	effort := filteredEffort
-	if unfiltered := curves[genpinv1.QueryClass_QUERY_CLASS_UNFILTERED]; unfiltered != nil {
-		effort = max(storedEffort, findSampledEffort(unfiltered, targetRecall, maxEffort))
-		filteredEffort = max(filteredEffort, findEffort(unfiltered, cautiousRecall, maxEffort))
+	cautiousEffort := findEffort(stored, cautiousRecall, maxEffort)
+	effort := storedEffort
+	unfiltered := curves[genpinv1.QueryClass_QUERY_CLASS_UNFILTERED]
+	if unfiltered != nil {
+		effort = max(effort, findSampledEffort(unfiltered, targetRecall, maxEffort))
 	}
-	// Sampled filters replace the cautious effort, at which a filtered search takes about four times as long.
-	if slices.ContainsFunc(slices.Collect(maps.Keys(curves)), isFiltered) {
-		filteredEffort = effort
+	if len(unfiltered) < knownQueryCount {
+		effort = max(effort, cautiousEffort)
+	} else {
+		cautiousEffort = max(cautiousEffort, findEffort(unfiltered, cautiousRecall, maxEffort))
 	}
+	var filteredEffort, filteredCount int
 	for class := range curves {
 		if isFiltered(class) {
 			filteredEffort = max(filteredEffort, findSampledEffort(curves[class], targetRecall, maxEffort))
+			filteredCount += len(curves[class])
+		}
+	}
+	if filteredCount < knownQueryCount {
+		filteredEffort = max(filteredEffort, cautiousEffort)
+	}
+	for _, group := range filterGroups {
+		if len(group) >= minClassQueryCount {
+			filteredEffort = max(filteredEffort, findEffort(group, targetRecall, maxEffort))
 		}
 	}
 	calibration := &genpinv1.Calibration{

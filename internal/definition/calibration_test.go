@@ -31,20 +31,24 @@ func TestCalibrationGivesEveryClassTheTarget(t *testing.T) {
 		"nothing is measured":    {classes{}, testMaxEffort, testMaxEffort},
 		"no search was sampled":  {classes{stored: buildCurves(100, 10)}, 15, 15},
 		"too few were sampled":   {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(5, 1)}, 15, 15},
-		"searches are easier":    {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(100, 1)}, 10, 15},
-		"searches are harder":    {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(100, 20)}, 20, 25},
+		"searches are easier":    {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(300, 1)}, 10, 15},
+		"searches are harder":    {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(300, 20)}, 20, 25},
 		"a filter is far harder": {classes{stored: buildCurves(100, 10), narrow: buildCurves(40, 30)}, 15, 30},
 		"filters are no harder": {classes{
-			stored: buildCurves(100, 10), unfiltered: buildCurves(100, 11), narrow: buildCurves(40, 9),
+			stored: buildCurves(100, 10), unfiltered: buildCurves(300, 11), narrow: buildCurves(300, 9),
 		}, 11, 11},
 		// The mean is 0.98 at effort 10, but one search in 16 finds too little.
 		"the worst searches are harder": {classes{
 			stored:     buildCurves(100, 1),
 			unfiltered: slices.Concat(slices.Repeat([]Curve{{1}}, 480), slices.Repeat([]Curve{{0.75, 0.75, 0.75, 0.9, 1}}, 32)),
 		}, 3, 6},
+		"few searches are known": {classes{stored: buildCurves(100, 10), unfiltered: buildCurves(64, 1)}, 15, 15},
+		"few filters are known": {classes{
+			stored: buildCurves(100, 10), unfiltered: buildCurves(300, 10), narrow: buildCurves(40, 10),
+		}, 10, 15},
 		"the curves end too low": {classes{stored: slices.Repeat([]Curve{{0.5, 0.9}}, 100)}, testMaxEffort, testMaxEffort},
 	} {
-		calibration := Calibrate(test.curves, 0.95, testMaxEffort, nil)
+		calibration := Calibrate(test.curves, nil, 0.95, testMaxEffort, nil)
 		require.Equal(t, test.effort, calibration.Effort, name)
 		require.Equal(t, test.filteredEffort, calibration.FilteredEffort, name)
 		for _, measurement := range calibration.Measurements {
@@ -55,12 +59,33 @@ func TestCalibrationGivesEveryClassTheTarget(t *testing.T) {
 
 func TestRecalibrationReportsTheRecallThatItHasRepaired(t *testing.T) {
 	calibrate := func(effort int, previous *genpinv1.Calibration) *genpinv1.Calibration {
-		curves := map[genpinv1.QueryClass][]Curve{stored: buildCurves(100, effort), unfiltered: buildCurves(100, effort)}
-		return Calibrate(curves, 0.95, testMaxEffort, previous)
+		curves := map[genpinv1.QueryClass][]Curve{stored: buildCurves(100, effort), unfiltered: buildCurves(300, effort)}
+		return Calibrate(curves, nil, 0.95, testMaxEffort, previous)
 	}
 	drifted := calibrate(20, calibrate(10, nil))
 	require.EqualValues(t, 10, drifted.FirstStoredEffort)
 	require.EqualValues(t, 20, drifted.StoredEffort)
 	require.InDelta(t, 0.5, drifted.Measurements[1].PreviousRecall, 1e-9)
 	require.InDelta(t, 0.96, drifted.Measurements[1].Recall, 1e-9)
+}
+
+func TestHardFilterIsNotHiddenByEasyOnesOfItsSelectivity(t *testing.T) {
+	buildQueries := func(count int, label string) []*genpinv1.SearchQuery {
+		return slices.Repeat([]*genpinv1.SearchQuery{{Filters: []*genpinv1.LabelSet{{Labels: []string{label}}}}}, count)
+	}
+	byProperty := &genpinv1.SearchQuery{Predicate: &genpinv1.Predicate{Property: "day"}}
+	var sizes []int
+	for _, group := range GroupByShape(slices.Concat(
+		buildQueries(20, "topic=a"), buildQueries(400, "language=en"), buildQueries(20, "topic=b"), buildQueries(3, "rare=a"),
+		[]*genpinv1.SearchQuery{byProperty, {Filters: []*genpinv1.LabelSet{{}}}},
+	)) {
+		sizes = append(sizes, len(group))
+	}
+	require.Equal(t, []int{400, 40, 5}, sizes)
+
+	easy := slices.Repeat([]Curve{{1}}, 400)
+	hard := slices.Repeat([]Curve{{0.9, 0.9, 0.9, 0.9, 0.96}}, 40)
+	curves := map[genpinv1.QueryClass][]Curve{stored: easy, narrow: slices.Concat(easy, hard)}
+	require.EqualValues(t, 0, Calibrate(curves, nil, 0.95, testMaxEffort, nil).FilteredEffort)
+	require.EqualValues(t, 4, Calibrate(curves, [][]Curve{easy, hard}, 0.95, testMaxEffort, nil).FilteredEffort)
 }

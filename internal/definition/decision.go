@@ -145,14 +145,16 @@ func (o IndexObservation) haveRowsChanged(calibration *genpinv1.Calibration) boo
 
 // isCalibrationUrgent reports whether calibration was made for another target or kind of searches.
 func (o IndexObservation) isCalibrationUrgent(calibration *genpinv1.Calibration) bool {
-	hasUnfiltered := slices.ContainsFunc(calibration.Measurements, func(measurement *genpinv1.RecallMeasurement) bool {
-		return measurement.QueryClass == genpinv1.QueryClass_QUERY_CLASS_UNFILTERED
-	})
-	hasFiltered := slices.ContainsFunc(calibration.Measurements, func(measurement *genpinv1.RecallMeasurement) bool {
-		return isFiltered(measurement.QueryClass)
-	})
-	hasFirstUnfiltered := !hasUnfiltered && o.UnfilteredQueryCount >= QuerySampleSize
-	hasFirstFiltered := !hasFiltered && o.FilteredQueryCount >= QuerySampleSize
+	var unfilteredCount, filteredCount uint32
+	for _, measurement := range calibration.Measurements {
+		if isFiltered(measurement.QueryClass) {
+			filteredCount += measurement.QueryCount
+		} else if measurement.QueryClass == genpinv1.QueryClass_QUERY_CLASS_UNFILTERED {
+			unfilteredCount += measurement.QueryCount
+		}
+	}
+	hasFirstUnfiltered := unfilteredCount < knownQueryCount && o.UnfilteredQueryCount >= QuerySampleSize
+	hasFirstFiltered := filteredCount < knownQueryCount && o.FilteredQueryCount >= QuerySampleSize
 	// Searches that match no document give no measurement, so they must not make this true again at once.
 	hasFirstQueries := (hasFirstUnfiltered || hasFirstFiltered) && o.LastCalibration.Age >= o.LastCalibration.Duration &&
 		o.LastCalibration.Age >= MinCalibrationInterval/10

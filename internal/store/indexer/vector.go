@@ -76,26 +76,36 @@ func (c *controller) calibrate(
 	if err := memory.addSampledQueries(ctx, input); err != nil {
 		return nil, err
 	}
-	probesByClass := map[genpinv1.QueryClass][]probe{}
-	for class, queries := range memory.queries {
-		for _, query := range queries[max(len(queries)-queryCount, 0):] {
-			probesByClass[class] = append(probesByClass[class], probe{query: query})
-		}
-	}
 	stored, newRowShare, err := sampleStoredProbes(ctx, input, reference.TrainedGeneration)
 	if err != nil {
 		return nil, err
 	}
 	rand.Shuffle(len(stored), func(i, j int) { stored[i], stored[j] = stored[j], stored[i] })
-	probesByClass[genpinv1.QueryClass_QUERY_CLASS_STORED] = stored[:min(len(stored), queryCount)]
-	curves := map[genpinv1.QueryClass][]definition.Curve{}
-	for _, class := range slices.Sorted(maps.Keys(probesByClass)) {
-		curves[class], err = measureCurves(ctx, c.node, probesByClass[class], reference.Id, input.index.TargetRecall)
-		if err != nil {
-			return nil, err
+	targetRecall := input.index.TargetRecall
+	storedCurves, err := measureCurves(ctx, c.node, stored[:min(len(stored), queryCount)], reference.Id, targetRecall)
+	if err != nil {
+		return nil, err
+	}
+	curves := map[genpinv1.QueryClass][]definition.Curve{genpinv1.QueryClass_QUERY_CLASS_STORED: storedCurves}
+	var filterGroups [][]definition.Curve
+	for _, class := range slices.Sorted(maps.Keys(memory.queries)) {
+		queries := memory.queries[class]
+		for _, group := range definition.GroupByShape(queries[max(len(queries)-queryCount, 0):]) {
+			probes := make([]probe, len(group))
+			for index, query := range group {
+				probes[index].query = query
+			}
+			groupCurves, err := measureCurves(ctx, c.node, probes, reference.Id, targetRecall)
+			if err != nil {
+				return nil, err
+			}
+			curves[class] = append(curves[class], groupCurves...)
+			if class != genpinv1.QueryClass_QUERY_CLASS_UNFILTERED {
+				filterGroups = append(filterGroups, groupCurves)
+			}
 		}
 	}
-	calibration := definition.Calibrate(curves, input.index.TargetRecall, vector.MaxEffort, previous)
+	calibration := definition.Calibrate(curves, filterGroups, targetRecall, vector.MaxEffort, previous)
 	calibration.Generation = input.topology.publishedGeneration
 	calibration.RowCount = input.index.RowCount
 	calibration.NewRowShare = newRowShare
