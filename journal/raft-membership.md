@@ -27,7 +27,7 @@ learners grant votes; and a sole voter answers `ReadIndex` before it has committ
 2. **A leader that commits its own removal** steps down, and the last voter may still need its vote, for a shorter log. A response to a pre-vote now carries a committed entry.
 3. **Two voters, and one is lost for good.** Pairing had `skip-member` for that. The skip now restores the demoted member's vote.
 4. **Old disks after growth.** The random simulation found this in 3 of 1,800 runs. All voters of an old configuration, such as the two left by a demotion, get old disks while they are a minority of five. They agree, and serve.
-   A configuration now records its past voters, and recovery also waits for each active member of the view that is not among them. A report with a newer view does not count until that view has arrived.
+   A configuration now records its past voters, and recovery also waits for each active member of the view that is not among them. A report with a newer view does not count, and a serving peer with one is not accepted, until that view has arrived.
    If all those disks have old views too, nothing inside the group can tell (1 of 4,500 runs, before the simulation modelled the next step). So a node asks the other role for the views at its start, and the coordinators exchange them before their first read of the head, which every cold start needs.
 5. **A round of reports went stale.** A member that restarted before a demotion kept the reports that named the lost voter. Peers that have reported are now asked again.
 6. **A new leader counted silence from its election,** because followers did not hear each other. The random faults of a whole cluster found that a handover then postpones the demotion. Members now poll a peer that they have not heard for half a second.
@@ -53,4 +53,6 @@ The whole-cluster scenarios of the first two show the missing wait, not the loss
 - K25 remains for three members, as proven in [its entry](bugs/bug-K25-restart-while-a-member-is-lost.md). With five it ends, at the price of waiting 5 s for the demotion.
 - No member is demoted before format version 4. A cluster that is upgraded while a member is lost has no pairing any more, and needs that member or `skip-member`.
 - A leaving leader does not hand over to an impaired member, so its removal waits for a healthy one.
-- Old disks on all voters of an old configuration, with old views, that also reach no other role at their start, can be contacted by the current leader before the view reaches them. They would then vote without having recovered from everybody.
+- Old disks on all voters of an old configuration, with old views, begin a Raft epoch of their own if they reach no other role at their start. They expose nothing, but their logs are then in conflict with the group's, and must be erased.
+  Until such an outbox node hears another node, it answers its clients with `HISTORY_MISMATCH` if the archive is ahead of it, which ends a producer. The audit counts that as a violation of its rule for errors, so the scenario runs without it.
+  Waiting for the other role without a timeout would avoid both, but would make every sole member depend on it before it opens its log.

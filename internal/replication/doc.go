@@ -88,7 +88,7 @@
 //   - A member also needs every active member of its view that has never voted in that log. After a group has grown, all
 //     voters of an old configuration can have old disks, and still be a minority. If it learns of such a member only
 //     later, it recovers again. That was a cold start, so the application has exposed nothing yet, provided that its
-//     check includes an exchange of views.
+//     check includes an exchange of views. Meanwhile it accepts no serving peer that has a newer view.
 //
 // # Demotion
 //

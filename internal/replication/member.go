@@ -276,7 +276,9 @@ func (m *member) receive(incoming message) {
 		m.answerIdentityRequest(incoming)
 	case kindIdentityResponse:
 		m.repairProbe.addResponse(incoming)
-		if incoming.nonce == peer.identityNonce {
+		// The newer view may show that this member has recovered from too few peers (checkActiveMembers).
+		isViewOutdated := incoming.isServing && incoming.viewVersion > m.view.GetVersion()
+		if incoming.nonce == peer.identityNonce && !isViewOutdated {
 			peer.acceptedIncarnation, peer.identityNonce = incoming.incarnation, m.random.Uint64()
 			m.observeTerms(incoming.from, incoming.report)
 		}

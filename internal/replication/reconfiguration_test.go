@@ -280,6 +280,21 @@ func TestOldDisksOfAllFormerVotersDoNotServe(t *testing.T) {
 	}
 }
 
+// A member that has recovered with an old view would otherwise vote in the current group with an old log.
+func TestPeerWithANewerViewIsAcceptedOnlyOnceThatHasArrived(t *testing.T) {
+	s := newSimulation(1, 3, true)
+	s.runUntilAllApply(5)
+	m := s.nodes[0].member
+	answerIdentityRequest := func(viewVersion uint64) {
+		own := report{incarnation: 7, isServing: true, viewVersion: viewVersion}
+		m.receive(message{from: 2, kind: kindIdentityResponse, nonce: m.peers[2].identityNonce, report: own})
+	}
+	answerIdentityRequest(2)
+	require.NotEqualValues(t, 7, m.peers[2].acceptedIncarnation)
+	answerIdentityRequest(1)
+	require.EqualValues(t, 7, m.peers[2].acceptedIncarnation)
+}
+
 // The next three tests are the counterexamples to simpler rules (journal/raft-membership.md).
 
 // The candidate has the vote of the lost disk, in a term that no other member has seen.

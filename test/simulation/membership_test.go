@@ -158,6 +158,30 @@ func TestDiskFromBeforeTheGroupGrewDoesNotServeAlone(t *testing.T) {
 	})
 }
 
+// The founders learn of no view at their start, so each leads a group of its own until it hears another role.
+func TestIsolatedDiskFromBeforeTheGroupGrewExposesNothing(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+		c.requireService()
+		disks := map[string]*simdisk.Disk{"outbox-0": c.CopyDisk("outbox-0"), "coordinator-0": c.CopyDisk("coordinator-0")}
+		c.addIndexed(1, 2)
+		for _, name := range listIndexed(0) {
+			c.CutPower(name)
+			c.SwapDisk(name, disks[name])
+			c.Isolate(name)
+			c.Start(name)
+			time.Sleep(2 * time.Second)
+			c.Heal()
+			c.WaitForOutput("status", "", "committed entries differ")
+			c.requireService()
+			require.NotContains(c.T, c.ReadLog(name), "continuing after a cold start")
+			c.Kill(name)
+			c.EraseDisks(name)
+			c.Start(name)
+			waitForRedundancy(c.Cluster, 3, 1)
+		}
+	})
+}
+
 func TestReplacedCoordinatorsResumeFromEmptyDisks(t *testing.T) {
 	runMembershipScenario(t, cluster.Shape{CoordinatorCount: 3}, func(c *lostMemberCluster) {
 		c.requireService()
