@@ -191,6 +191,7 @@ func (r *appendRequest) isCoveredBy(state *genpinv1.StreamState) bool {
 func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress string, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	go p.watchLeader(ctx, node, cancel)
 	progressTime := time.Now()
 	meter := &transferMeter{endpoint: node}
 	ctx, finishCall := node.watchCall(meter.bindContext(ctx), func() (isStalled bool) {
@@ -210,7 +211,7 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 	})
 	stream, err := genpinv1.NewAppendServiceClient(node.connection).StreamAppends(ctx, direct.Bulk{})
 	if err != nil {
-		return "", finishCall(err)
+		return getChangedLeader(ctx), finishCall(err)
 	}
 	senderDone := make(chan struct{})
 	go func() {
@@ -221,7 +222,7 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 	for {
 		receipt, err := stream.Recv()
 		if err != nil {
-			return "", finishCall(err)
+			return getChangedLeader(ctx), finishCall(err)
 		}
 		p.mutex.Lock()
 		request := p.requests[0]

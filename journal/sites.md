@@ -63,6 +63,10 @@ A leader that resigned would not help, because its heartbeats are in the queue a
 just lost the leader's site, and reaches a majority without it, ignores the leader and campaigns. The pre-vote keeps one
 follower from deposing a leader alone. The same run then paused publication for 0.63 s, and failed no read at the other sites.
 
+Producers then still waited at the old leader, which took their bytes and answered probes: the slowest append took 1.4, 1.9 and
+2.1 s. The Go producer now asks another site for the leader after 400 ms without a receipt, which gave 1.2, 1.5 and 1.7 s. All
+these runs had 12,000 events/s and a link of 3 Mbit/s, on a busy machine. The Python producer still waits for the old leader's refusal.
+
 ## Lag
 
 The two existing limits became the two scales: 8 ms against the median at the same site, and 100 ms plus the site's round
@@ -90,6 +94,11 @@ is younger than the leader timeout, as default reads wait for an election.
 
 A cut-off site's answer after `grant_window` keeps its `lease_token`, and omits `lease_duration`. With an empty token, the
 released clients' snapshots would have gone on unpinned, without an error. With it they get their generation or `LEASE_EXPIRED`.
+
+## On real processes
+
+One run of the `sites` profile at `38b845b`, on a quiet machine at 30,000 reads/s, gave a p99 of 5.8, 5.8 and 6.1 ms for local reads,
+37, 37 and 48 ms for default reads, and 332 ms for visibility. So local reads miss their 6 ms at one site, as `local` itself can.
 
 ## Visibility
 
