@@ -206,7 +206,7 @@ func (t *Table) Reserve(entryCount int) {
 // resize panics, like the Go runtime, if the operating system refuses more memory.
 func (t *Table) resize(s *stripe, entryCount int) {
 	slotCount := max(entryCount*100/resizedLoadPercent+1, minSlots)
-	var memory offheap.Arena
+	memory := offheap.Arena{IsExact: true}
 	var slots []slot
 	var err error
 	if slotCount <= maxHeapSlots {

@@ -21,6 +21,8 @@ const (
 type Arena struct {
 	// Pool, if set, supplies and takes back the mappings.
 	Pool *Pool
+	// IsExact keeps a mapping from being rounded up to whole huge pages, which can double the memory of a small one.
+	IsExact bool
 	// Directory, if set, makes the next mappings those of nameless files in it. The kernel may evict their pages.
 	Directory string
 
@@ -91,7 +93,7 @@ func (a *Arena) obtainMapping(size int) ([]byte, error) {
 		// Pages that are not written cost nothing, and let the mapping serve a slightly larger request later.
 		size += size / 16
 	}
-	if size > hugePageBytes/2 {
+	if size > hugePageBytes/2 && !a.IsExact {
 		// Linux aligns a mapping to huge pages only if its size is a multiple of theirs.
 		size = roundUp(size, hugePageBytes)
 	}
@@ -120,5 +122,5 @@ func (a *Arena) Release() {
 	for _, mapping := range a.fileMappings {
 		_ = unix.Munmap(mapping) // Fails only for a slice that Mmap did not return.
 	}
-	*a = Arena{Pool: a.Pool}
+	*a = Arena{Pool: a.Pool, IsExact: a.IsExact}
 }
