@@ -71,8 +71,50 @@ One chain would let one damaged object lose both retained backups. So there are 
 The disk engine holds whole values. A record id of the vector index does not outlast its process, so a small memory engine holds those, and a
 start imports the shared documents again. One bit of the hash marks an owner's key, so that import reads no own document.
 
+## Measurements
+
+One run of `local-disk` for 80 s, on a quiet 32-core machine whose one disk also held the outbox and the backup location.
+
+| | Result | Target |
+|---|---|---|
+| Violations | 0 | 0 |
+| The first 22 s, after 10 s of warm-up | 21,290 errors in the run, a p99 of up to 1 s or more in each second, visibility p99 6 s | **Missed** |
+| The other 58 s | p99 of 8 to 15 ms in most seconds, typically 11; one of 101 | 10 ms: **missed** |
+| CPU | 441 µs a read; the document host took 4.0 cores, the graph 3.1, features 1.9 | |
+| Peak disk ÷ (live + history) | 1.18 | 1.5 |
+| Resident memory | Features 1.2 GiB, documents 1.6, graph 2.6 | |
+| Loading the data at a restart, three hosts at once | 0.7, 1.0 and 4.9 s, without catching up | 5 s |
+| Initial load | 220 s | |
+
+Smaller runs on a shared machine:
+
+- With 1.5M customers and 10,000 reads/s, the graph host read 15,000 blocks a second and the feature host 8,000. That is about 70,000 at the full rates, which is the lower end
+  of what the disk gives. In the first seconds the gateway's empty document cache added 27,000, and the graph was still applying and compacting its load.
+  That is the likely cause of the bad start above, and is not proven. The slowest restart was the document host's, 2.6 s against 0.7 and 1.1, because it rebuilds its vector index.
+- All cached, 300,000 customers at 10,000 reads/s, two alternated runs: 419 and 443 µs a read against 380 and 433 for `memory`. The feature and graph hosts took 0.75
+  cores against 0.55. The p99 was noise (27 and 2.5 ms against 5.8 and 6.1). That does not justify replacing `memory`.
+- `BenchmarkDiskEngine`, 600,000 keys: an index of 21.7 B a key, so 115 B a customer and at most 22 B an own document; files 1.23 times the data under uniform updates;
+  2.1 µs a cached scan, 3 µs an update and 13 µs more in its flush; 0.12 µs a key at a restart.
+- A backup after 1% of the keys have changed is below 2.5% of a full one (`TestBackupHasOnlyTheChangesAndRestores`).
+
+Not measured: 10 minutes, uniform keys, the slope of whole processes' memory, and a document host's memory for each shared document.
+The graph host's 2.6 GiB is 1.1 more than its index, cache and heap explain. The buffers of 2,048 waiting batches are a suspect.
+
+Wrong guesses:
+
+- The index's mappings were rounded up to huge pages, which made 39 B a key of 23 at 3.5M keys in a shard. The table's own counter did not show it.
+- Closing an engine removed its blocks from the cache in the table's order. That crowded the shrinking table, and took 8 s for 600,000 keys. They are now left to eviction.
+- An export listed all keys before its first chunk, which for a large shard would outlast a peer's timeout of 3 s.
+
+Next, by the profile: starting reads (`io_uring_enter`) is 20% of the graph host and 15% of the feature host, and scheduling about as much. A walk makes one call for each
+hop, so joining the walks of several batches would save both. The graph's initial load makes many small segments and merges them again, at 400,000 mutations a second.
+
 ## Not built
 
 - A damaged block restores its whole shard. Fetching the one key from a sibling would need a new call, and the block's other history.
 - Nothing scrubs cold segments on a replica that writes no backups.
-- A dropped vector's rows are never removed from the files.
+- A dropped vector's rows stay in the files until the replica is restored.
+- Compaction by age, which erasure needs. `moveBlocks` can rewrite any set of segments, but nothing records since when a segment has held garbage. A chain of backups
+  lasts up to 14 intervals, which a deadline would have to shorten.
+- Shard splits. A half can be built from `Export`, filtered by key. The index's hash is seeded for each replica, so segments cannot be divided without reading them.
+- Incremental backups and restarts for the `memory` engine.
