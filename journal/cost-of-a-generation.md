@@ -29,8 +29,8 @@ The outbox takes 1.0 to 1.1 cores at 50,000 events/s with [shared memory](shared
 | Before shared memory | 1 | 14 | Every event was acknowledged on time, but visibility fell behind by 0.35 s a second. A shard has one writer, which took about a core |
 | With it | 4 | 32 | Visibility p99 28 s, with fewer cores in use than before. No read failed |
 
-The second run has not been explained. No role was short of CPU. It writes six copies of every event to one disk, an estimated 1.5 GB/s and 48 GB,
-so the disk's bandwidth or space is the first suspect. Neither was recorded.
+The second run has not been explained. No role was short of CPU. It writes six copies of every event to one disk, about 190 bytes each: 1.1 GB/s and 36 GB before checkpoints,
+so the disk's bandwidth or space is the first suspect. Neither was recorded. On a file system in memory, 400,000 events/s for 8 s did not stall, on a busy machine.
 
 A host now collects its shards concurrently after a large commit, as it already applied them. A prototype of that raised the rate of a host with 12 shards from 0.30–0.36 to
 0.43–0.54 million events/s. It was not measured again, and runs shorter than the retention window collect nothing.
