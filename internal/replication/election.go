@@ -17,6 +17,8 @@ const (
 	// the doubling, a vote whose fsync outlasts the timeout would never count.
 	maxBackoffShift         = 4
 	electionsWithoutBackoff = 2
+	// splitVoteRoundTrips are added to the range of the timeout after a failed election.
+	splitVoteRoundTrips = 4
 	// maxBackoffTerms is the largest term increase that counts as failed elections. A larger one is the start of an epoch.
 	maxBackoffTerms = 100
 )
@@ -78,20 +80,29 @@ func (m *member) resetElectionTimer() {
 	}
 	backoffTerm := m.election.lastLeaderTerm + electionsWithoutBackoff
 	shift := min(max(m.log.hardState.term, backoffTerm)-backoffTerm, maxBackoffShift)
-	timeoutTicks := electionTicks + 1 + rankTicks*m.getRank() + m.random.Uint64N(rankTicks)
+	timeoutTicks := electionTicks + 1 + rankTicks*m.getRank()
+	jitterTicks := uint64(rankTicks)
 	if m.failsOverQuickly {
 		timeoutTicks = (timeoutTicks + 1) / 2
+		jitterTicks /= 2
 	}
-	m.election.campaignTick = m.tickCount + timeoutTicks<<shift + m.getRankDelay()
+	jitterTicks <<= shift
+	// Members that disagree on the last leader can have one rank. Only chance then ends their split votes.
+	if m.log.hardState.term > m.election.lastLeaderTerm {
+		jitterTicks += splitVoteRoundTrips * m.getRoundTripTicks()
+	}
+	m.election.campaignTick = m.tickCount + timeoutTicks<<shift + m.getRankDelay() + m.random.Uint64N(jitterTicks)
 }
 
 // getRankDelay separates the campaigns of successive members by a further round trip. Between sites, the second would
 // otherwise begin before it has heard of the first, and split the vote.
-func (m *member) getRankDelay() (tickCount uint64) {
+func (m *member) getRankDelay() (tickCount uint64) { return m.getRank() * m.getRoundTripTicks() }
+
+func (m *member) getRoundTripTicks() uint64 {
 	if m.election.roundTrip == 0 {
 		return 0
 	}
-	return m.getRank() * uint64((m.election.roundTrip+m.tickInterval-1)/m.tickInterval)
+	return uint64((m.election.roundTrip+m.tickInterval-1)/m.tickInterval)
 }
 
 // scheduleEarlyCampaign skips the election timeout. It cannot depose a leader that a majority still
