@@ -131,3 +131,5 @@ that it has not listed. Callers of unary calls are held by weak pointers, so the
 | Keeping every weak pointer valid | Four equal runs each of seeds 85 and 219, though on other courses than before |
 
 Why an object dies in different collections was not found. An exact run therefore never collects a caller; plain `go test` still does.
+
+A later sweep with `-r` was stopped after 32 seeds from 49 on. The 31 that passed all replayed, which is too few to show 99%. Seed 78 failed: [K761](bugs/bug-k761-endless-split-vote.md).
