@@ -102,7 +102,7 @@ func (m *member) getRoundTripTicks() uint64 {
 	if m.election.roundTrip == 0 {
 		return 0
 	}
-	return uint64((m.election.roundTrip+m.tickInterval-1)/m.tickInterval)
+	return uint64((m.election.roundTrip + m.tickInterval - 1) / m.tickInterval)
 }
 
 // scheduleEarlyCampaign skips the election timeout. It cannot depose a leader that a majority still
