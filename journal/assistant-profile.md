@@ -6,7 +6,8 @@ The language and the date range follow from the customer, so the 30 predicates a
 
 One run at 1M customers, 500,000 own documents and 10,000 MiniLM vectors of package descriptions, with 1,000 reads/s and 3,000 events/s for 15 s on a busy
 machine: 35,603 answers checked, 1,100 by brute force, no violation. Its 3 errors were [the generator's](bugs/bug-k680-next-page-without-predicates.md).
-It says nothing about speed. The profile has not run at its own rate, and has no `recall` until approximate search exists.
+After that fix, one run of 10 s at the profile's own 30,000 reads/s, with 1M customers and synthetic vectors on an idle 32-core machine (`38b845b`, exact search): no error, no violation,
+13.2 server cores, p50 5.4 ms and p99 15.4 ms.
 
 **Tutorial.** `minishlab/potion-base-8M` would need the least code, but could not be downloaded in the test environment. The quantized ONNX form of
 all-MiniLM-L6-v2 has 23 MB and needs no PyTorch. The expected output has no scores, which can vary between processors; each best article leads by over 0.2.
