@@ -30,8 +30,8 @@ const (
 	processorsPerLoop = 2
 )
 
-// messageInterval bounds the CPU that a loop and the servers spend on its messages. See journal/gateway-loop.md.
-const messageInterval = 70 * time.Microsecond
+// messageInterval bounds the CPU that a loop and the servers spend on its messages. See journal/gateway-loops.md.
+const messageInterval = 100 * time.Microsecond
 
 // largeTimeSlice is the loop.Options.TimeSlice of large reads.
 const largeTimeSlice = 20 * time.Millisecond
@@ -65,7 +65,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
 	metrics := newMetrics(n.Metrics, documents)
 	loops := &loopPool{clock: clock, dialer: n.Dialer, overflow: large, metrics: metrics}
-	loops.scaler.MaxLoopCount = min(node.GetMaxProcessorCount()/processorsPerLoop, largeLoop)
+	loops.scaler.MaxCount = min(node.GetMaxProcessorCount()/processorsPerLoop, largeLoop)
 	configure(loops)
 	reads := &readService{
 		clock:        clock,

@@ -43,6 +43,7 @@ type loopPool struct {
 	// isResizing is set while a goroutine starts or ends loops.
 	isResizing bool
 	scaler     scaling.Scaler
+	processors processorScaler
 	scaledAt   time.Duration
 }
 
@@ -96,20 +97,17 @@ func (p *loopPool) rescale(ctx context.Context) (readCount int) {
 		busyTime += time.Duration(member.driver.busyTime.Swap(0))
 		readCount += member.readCount
 	}
-	previousCount := p.scaler.GetLoopCount()
 	p.scaler.ObservePeriod(busyTime, now-p.scaledAt)
-	if count := p.scaler.GetLoopCount(); count != previousCount {
-		node.RequestProcessors(count*processorsPerLoop + 1)
-	}
+	p.processors.rescale(p.scaler.GetCount(), now-p.scaledAt)
 	p.scaledAt = now
 	for index, member := range p.members {
-		if index < p.scaler.GetLoopCount() || member.readCount > 0 {
+		if index < p.scaler.GetCount() || member.readCount > 0 {
 			member.usedAt = now
 		}
 	}
 	p.selectDriversLocked()
 	isLastUnused := now-p.members[len(p.members)-1].usedAt > unusedLoopTimeout
-	if !p.isResizing && (isLastUnused || len(p.members) < p.scaler.GetLoopCount()) {
+	if !p.isResizing && (isLastUnused || len(p.members) < p.scaler.GetCount()) {
 		p.isResizing = true
 		go p.resize(ctx)
 	}
@@ -118,7 +116,7 @@ func (p *loopPool) rescale(ctx context.Context) (readCount int) {
 
 func (p *loopPool) selectDriversLocked() {
 	drivers := make([]*driver, 0, len(p.members))
-	for _, member := range p.members[:min(p.scaler.GetLoopCount(), len(p.members))] {
+	for _, member := range p.members[:min(p.scaler.GetCount(), len(p.members))] {
 		if member.isHealthy {
 			drivers = append(drivers, member.driver)
 		}
@@ -135,7 +133,7 @@ func (p *loopPool) resize(ctx context.Context) {
 	defer p.updateMutex.Unlock()
 	p.mutex.Lock()
 	memberCount := len(p.members)
-	neededCount := p.scaler.GetLoopCount()
+	neededCount := p.scaler.GetCount()
 	last := p.members[memberCount-1]
 	isLastUnused := memberCount > neededCount && p.scaledAt-last.usedAt > unusedLoopTimeout
 	if isLastUnused {

@@ -45,7 +45,7 @@ func TestPoolStartsLoopsUnderLoadAndEndsThemAfterwards(t *testing.T) {
 	pools := make(chan *loopPool, 1)
 	run := func(ctx context.Context, n *node.Node) error {
 		return runGateway(ctx, n, newUnsentResults(), func(pool *loopPool) {
-			pool.scaler.MaxLoopCount = 3
+			pool.scaler.MaxCount = 3
 			pools <- pool
 		})
 	}

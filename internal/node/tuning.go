@@ -7,7 +7,10 @@ import (
 	"os"
 	"runtime"
 	"sync/atomic"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/offheap"
@@ -26,8 +29,7 @@ var heapBallast []byte
 
 // TuneRuntime sets these, unless the environment takes precedence or the process runs several nodes. Then they are 0.
 var (
-	baseProcessorCount int
-	maxProcessorCount  int
+	maxProcessorCount int
 	// unmappedHeap is the address at which the heap will grow, until PrefaultHeap takes it.
 	unmappedHeap atomic.Uintptr
 )
@@ -35,12 +37,18 @@ var (
 // GetMaxProcessorCount returns the most processors that RequestProcessors can provide.
 func GetMaxProcessorCount() int { return cmp.Or(maxProcessorCount, runtime.GOMAXPROCS(0)) }
 
-// RequestProcessors raises GOMAXPROCS to count, or lowers it again as far as the value of TuneRuntime. A change stops all
-// goroutines for a moment.
+// RequestProcessors sets GOMAXPROCS to count, as far as there are cores. A change stops all goroutines for a moment.
 func RequestProcessors(count int) {
-	if maxProcessorCount > 0 {
-		runtime.GOMAXPROCS(min(max(count, baseProcessorCount), maxProcessorCount))
+	if count = min(count, maxProcessorCount); count > 0 && count != runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(count)
 	}
+}
+
+// GetProcessTime returns the CPU time of all threads.
+func GetProcessTime() time.Duration {
+	var usage unix.Rusage
+	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // it fails only for an invalid argument
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // PrefaultHeap maps, once and in the background, the memory that a gateway's first seconds under load would otherwise fault in
@@ -56,8 +64,7 @@ func PrefaultHeap() {
 func TuneRuntime(config *cluster.Config, spec *cluster.Node) {
 	if os.Getenv("GOMAXPROCS") == "" {
 		maxProcessorCount = runtime.GOMAXPROCS(0)
-		baseProcessorCount = getProcessorCount(config, spec, maxProcessorCount)
-		runtime.GOMAXPROCS(baseProcessorCount)
+		runtime.GOMAXPROCS(getProcessorCount(config, spec, maxProcessorCount))
 	}
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		heapBallast = make([]byte, getBallastSize(spec))

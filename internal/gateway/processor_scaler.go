@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/bilmora/genpin/internal/gateway/scaling"
+	"github.com/bilmora/genpin/internal/node"
+)
+
+// processorScaler adapts GOMAXPROCS to the CPU time of the whole process, which includes unary calls, HTTP and large reads.
+type processorScaler struct {
+	scaler      scaling.Scaler
+	processTime time.Duration
+}
+
+// rescale ends a period that took elapsed. It leaves a processor beside those of loopCount loops.
+func (s *processorScaler) rescale(loopCount int, elapsed time.Duration) {
+	processTime := node.GetProcessTime()
+	// Reads wait for a processor well before all are busy.
+	const headroomDivisor = 4
+	busyTime := processTime - s.processTime
+	s.processTime = processTime
+	s.scaler.MinCount = loopCount + 1
+	s.scaler.MaxCount = node.GetMaxProcessorCount()
+	s.scaler.ObservePeriod(busyTime+busyTime/headroomDivisor, elapsed)
+	node.RequestProcessors(s.scaler.GetCount())
+}

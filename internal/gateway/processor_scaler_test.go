@@ -1,0 +1,21 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/node"
+)
+
+func TestProcessorsFollowTheProcessAndLeaveOneBesideTheLoops(t *testing.T) {
+	var processors processorScaler
+	processors.rescale(1, 1000*time.Hour)
+	require.Equal(t, 2, processors.scaler.GetCount())
+	processors.rescale(3, 1000*time.Hour)
+	require.Equal(t, 4, processors.scaler.GetCount())
+	processors.processTime -= time.Hour
+	processors.rescale(1, time.Second)
+	require.Equal(t, max(node.GetMaxProcessorCount(), 2), processors.scaler.GetCount())
+}
