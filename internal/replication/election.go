@@ -17,7 +17,7 @@ const (
 	// the doubling, a vote whose fsync outlasts the timeout would never count.
 	maxBackoffShift         = 4
 	electionsWithoutBackoff = 2
-	// splitVoteRoundTrips are added to the range of the timeout after a failed election.
+	// splitVoteRoundTrips are added to the range of the timeout once it backs off.
 	splitVoteRoundTrips = 4
 	// maxBackoffTerms is the largest term increase that counts as failed elections. A larger one is the start of an epoch.
 	maxBackoffTerms = 100
@@ -80,18 +80,15 @@ func (m *member) resetElectionTimer() {
 	}
 	backoffTerm := m.election.lastLeaderTerm + electionsWithoutBackoff
 	shift := min(max(m.log.hardState.term, backoffTerm)-backoffTerm, maxBackoffShift)
-	timeoutTicks := electionTicks + 1 + rankTicks*m.getRank()
-	jitterTicks := uint64(rankTicks)
+	timeoutTicks := electionTicks + 1 + rankTicks*m.getRank() + m.random.Uint64N(rankTicks)
 	if m.failsOverQuickly {
 		timeoutTicks = (timeoutTicks + 1) / 2
-		jitterTicks /= 2
 	}
-	jitterTicks <<= shift
+	m.election.campaignTick = m.tickCount + timeoutTicks<<shift + m.getRankDelay()
 	// Members that disagree on the last leader can have one rank. Only chance then ends their split votes.
-	if m.log.hardState.term > m.election.lastLeaderTerm {
-		jitterTicks += splitVoteRoundTrips * m.getRoundTripTicks()
+	if shift > 0 {
+		m.election.campaignTick += m.random.Uint64N(rankTicks + splitVoteRoundTrips*m.getRoundTripTicks())
 	}
-	m.election.campaignTick = m.tickCount + timeoutTicks<<shift + m.getRankDelay() + m.random.Uint64N(jitterTicks)
 }
 
 // getRankDelay separates the campaigns of successive members by a further round trip. Between sites, the second would

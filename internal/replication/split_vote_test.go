@@ -10,10 +10,10 @@ import (
 )
 
 // Two candidates of one rank split the vote again unless their campaigns are a round trip apart.
-func TestTimeoutsAfterAFailedElectionDifferByRoundTrips(t *testing.T) {
+func TestTimeoutsAfterFailedElectionsDifferByRoundTrips(t *testing.T) {
 	const lastLeaderTerm = 10
 	for _, failsOverQuickly := range []bool{false, true} {
-		for _, failedCount := range []uint64{1, electionsWithoutBackoff + maxBackoffShift} {
+		for _, failedCount := range []uint64{electionsWithoutBackoff + 1, electionsWithoutBackoff + maxBackoffShift} {
 			m := &member{
 				memberConfig: memberConfig{id: 1, failsOverQuickly: failsOverQuickly, tickInterval: 25 * time.Millisecond},
 				log:          &memoryLog{}, peers: make([]peerState, 2), random: rand.New(rand.NewPCG(1, 2)),
