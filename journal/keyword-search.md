@@ -37,3 +37,9 @@ Not built:
 - Sorting a segment's rows by length, with bounds for each block. That is the next step.
 - Leaving out the documents that have only common terms. It would be deterministic and far cheaper, but it is not BM25, and k matches
   would not give k hits.
+
+## A retracted document in a late index (K960)
+
+The background build reads the shard at the generation of its last change. An import recorded only the last put as that. So a replica that had loaded a checkpoint
+whose last change was a retraction, and then got `keywords` before its floor passed that, indexed the retracted document. It kept it until its next load. Searches for its words
+failed with `STORE_UNAVAILABLE`, or returned it if the gateway had its body cached. An import now records deletes too.

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -59,4 +60,27 @@ func TestKeywordIndexThatIsBuiltBesideWritesEqualsOneThatHasSeenThemAll(t *testi
 			require.EqualExportedValues(t, expected.Hits, actual.Hits)
 		}
 	}
+}
+
+func TestKeywordIndexOfAnImportedShardOmitsTheDocumentThatWasDeletedLast(t *testing.T) {
+	const putGeneration, deleteGeneration, addedGeneration = 1, 2, 3
+	index := NewIndex(Options{})
+	source := index.NewStore(mvcc.NewMemoryEngine())
+	imported := index.NewStore(mvcc.NewMemoryEngine())
+	t.Cleanup(func() { require.NoError(t, errors.Join(source.Close(), imported.Close())) })
+	for number := range 2 {
+		put := mvcc.Mutation{Key: formatKey(number), Value: encodeDocument(&genpinv1.StoredDocument{Text: "refund"})}
+		_, err := source.Apply(putGeneration, put)
+		require.NoError(t, err)
+	}
+	_, err := source.Apply(deleteGeneration, mvcc.Mutation{Key: formatKey(1), Delete: true})
+	require.NoError(t, err)
+	copyEngine(t, source, imported, putGeneration, deleteGeneration, 0, func() {})
+
+	require.NoError(t, imported.SetSchema(&genpinv1.Schema{Keywords: &genpinv1.KeywordSchema{FirstGeneration: addedGeneration}}))
+	imported.PrepareSearches(t.Context())
+	request := &genpinv1.SearchQuery{Generation: addedGeneration, Text: "refund", K: 10}
+	result := index.Search([]Query{{Request: request, Stores: []*Store{imported}}})[0]
+	require.NoError(t, result.Err)
+	require.Len(t, result.Hits, 1)
 }

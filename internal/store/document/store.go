@@ -69,7 +69,7 @@ type Store struct {
 	innerValue  []byte
 	matcher     vectorMatcher
 	importState importState
-	// lastDocumentGeneration is the newest generation of an applied or imported shared document.
+	// lastDocumentGeneration is the newest generation of an applied or imported put or delete of a shared document.
 	lastDocumentGeneration uint64
 	// generationDelay is the time for which the backfill mutations of pacedGeneration have been delayed.
 	pacedGeneration uint64

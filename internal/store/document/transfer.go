@@ -140,6 +140,9 @@ func (s *Store) Import(chunk []byte) error {
 	err := mvcc.DecodeChunk(chunk, func(version mvcc.Version) (err error) {
 		s.paceInsert(&version.Mutation)
 		visible := state.advance(&version)
+		if isSharedDocument(version.Key, version.Subkey) {
+			s.lastDocumentGeneration = max(s.lastDocumentGeneration, version.Generation)
+		}
 		switch {
 		case version.Delete:
 		case storewire.IsIndexKey(version.Key):
@@ -164,7 +167,6 @@ func (s *Store) importSharedDocument(put *mvcc.Mutation, visible lifetime) error
 		_, body := storewire.SplitDocument(put.Value)
 		s.importState.documents = append(s.importState.documents, importedDocument{visible, bytes.Clone(body)})
 	}
-	s.lastDocumentGeneration = max(s.lastDocumentGeneration, visible.first)
 	if k := s.keywords.Load(); k != nil {
 		if err := k.insertVersion(put, visible); err != nil {
 			return err
