@@ -29,16 +29,26 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [A cluster that has lost its disks](lost-cluster.md)
 - [Raft: fast failover without spurious elections](raft-elections.md)
 - [Recovery of Raft members](raft-recovery.md)
-- [Restarting while a member is gone](raft-pairing.md)
+- [Restarting while a member is gone](raft-pairing.md): pairing, which demotion has replaced
 - [Fencing a skipped member (K470)](raft-fence.md)
 - [Membership as a value](membership.md)
+- [Changing members online](raft-membership.md)
 - [A leader that cannot do its job](leadership-handover.md)
 - [One leadership policy, and timeouts from the round trip](leadership-policy.md)
 - [Replay after a failed fsync](failed-fsync.md)
 
+## Sites
+
+- [Sites in the servers](sites.md)
+- [Relays, and the idle CPU of a large cluster](site-relays.md)
+- [How a client finds its site](client-sites.md)
+- [Rebuilding a site](site-rebuild.md)
+- [Three sites on one machine](site-benchmark.md)
+
 ## Stores
 
 - [Store engine: memory-resident against Pebble](store-engine.md)
+- [The disk engine](disk-engine.md), which has replaced Pebble
 - [Store hosts](store-hosts.md)
 - [The built-in store host: thresholds and timing](built-in-host.md)
 - [The store replica's runtime](store-replica.md)
@@ -55,6 +65,9 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 ## Search
 
 - [Exact vector search](vector-search.md)
+- [The approximate index](approximate-index.md)
+- [Publishing index definitions](index-definitions.md)
+- [Keyword and hybrid search](keyword-search.md)
 - [Search on real vectors](real-vectors.md)
 - [Separating the records from the search index](record-store.md)
 - [One vector index for the shards of a host](shared-vector-index.md)
@@ -75,13 +88,17 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 ## Gateway and clients
 
 - [The gateway's loop](gateway-loop.md)
+- [Several loops, and fewer processors](gateway-loops.md)
 - [Admission at the gateway](gateway-admission.md)
+- [Overload from thousands of clients](gateway-overload.md)
 - [Gateway: one event loop, paced rounds, and admission](gateway-batching.md)
 - [Gateway: confirming before or beside the fan-out](gateway-confirmation.md)
 - [Gateway: document bodies](gateway-documents.md)
 - [Which message leaves next](gateway-pacing.md)
 - [Gateway: paginating a walk](gateway-walk.md)
 - [Direct streams beside gRPC](direct-streams.md)
+- [Shared memory between the processes of one machine](shared-memory.md)
+- [The clients' document cache](client-document-cache.md)
 - [How the Go client chooses a gateway](client-hedging.md)
 - [The clients' rules for failing gateways](client-failover.md)
 - [One client's effect on the others](client-isolation.md)
@@ -108,6 +125,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Comparison with the released a358601](release-comparison.md)
 - [Scaling to many machines](scaling.md)
 - [What the bug fixes cost on the main read](cost-of-bug-fixes.md)
+- [The cost of a generation, and a host's write rate](cost-of-a-generation.md)
 - [CPU of an idle cluster](idle-cpu.md)
 - [Pinning processes to CPUs](cpu-pinning.md)
 - [Process runtime: GOMAXPROCS, minimum heap and gRPC buffers](process-runtime.md)

@@ -56,7 +56,7 @@ A hand that moves through a linear-probing table in order empties it behind and 
 
 ## Backups
 
-The design said that a backup sends the new segments. That was not built, for three reasons: compaction makes new segments of old data,
+The first plan was that a backup sends the new segments. That was not built, for three reasons: compaction makes new segments of old data,
 so 1% of changes can be 4% of the keys plus three times that in moved ones; a restore into another engine would need random reads of the
 objects; and every change of the writer would force a full backup.
 

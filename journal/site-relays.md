@@ -1,6 +1,6 @@
 # Relays, and the idle CPU of a large cluster
 
-**Problem.** 192 hosts and 24 gateways saturated 8 cores without load. The design proposed relays at each site for that, and
+**Problem.** 192 hosts and 24 gateways saturated 8 cores without load. The first plan had relays at each site for that, and
 so that one copy of the log enters a site, and one stream of reports and one of confirmations leave it.
 
 ## Idle CPU was the gateways' probes
@@ -37,7 +37,7 @@ slow member. Their coordinator learns of it from Raft. Batching adds 2 ms to sim
 
 ## Confirmations do not
 
-This departs from the design, by reasoning and by a measurement of the direct path. The relay was not built.
+This departs from that plan, by reasoning and by a measurement of the direct path. The relay was not built.
 
 - All gateways together start at most 16,000 rounds a second, whatever their number, or a multiple of that if each runs several loops.
   At 30,000 reads/s, a follower's site receives 11.1 to 11.3 MB/s in all, about one copy of the log.

@@ -27,6 +27,9 @@ const (
 	// OwnDocuments says that a Searcher stores the rows for which DecodeDocumentRow gives an OwnerID, answers lookups and
 	// scans of them, and leaves them out of every search and its counts. A gateway ranks them.
 	OwnDocuments = cluster.CapabilityOwnDocuments
+	// ApproximateSearch stands for a recall and keywords in the schema. An adapter always lacks it, because every replica
+	// must rank with the same code, so it belongs in missing_capabilities and in the arguments of conformance.Run.
+	ApproximateSearch = cluster.CapabilityApproximateSearch
 )
 
 // CapabilityLister is the optional method of a Backend that has capabilities.

@@ -67,7 +67,8 @@ func addJoinFlags(command *cobra.Command, role cluster.Role) *joinFlags {
 	if role == cluster.RoleStore {
 		addString(&j.store, "store", "feature, graph or document")
 		addString(&j.Spec.PostgresURL, "postgres-url", "its database, for the postgres engine")
-		flags.IntSliceVar(&j.shards, "shards", nil, "with --join: the shards that it holds at first (default: none, until `genpin shards` moves some)")
+		flags.IntSliceVar(&j.shards, "shards", nil,
+			"with --join: the shards that it holds at first (default: none, until \"genpin shards\" moves some)")
 		names = append(names, "shards")
 		required = append(required, "store")
 	}

@@ -28,7 +28,7 @@ func newSchemaCommand() *cobra.Command {
 	command.AddCommand(newSetRecallCommand())
 	command.AddCommand(newClientCommand(&cobra.Command{
 		Use:   "extend FILE",
-		Short: "Add the groups, columns, vectors, edge types and labels of a JSON file (\"-\" for standard input)",
+		Short: "Add groups, columns, vectors, keywords and declared names from a JSON file (\"-\" for standard input)",
 		Example: `  echo '{"feature_groups": [{"name": "usage", "columns": [{"name": "data_gb", "type": "COLUMN_TYPE_FLOAT64"}]}],
          "documents": {"dimension": 128, "metric": "METRIC_COSINE"}}' | genpin schema extend -`,
 		Args: cobra.ExactArgs(1),

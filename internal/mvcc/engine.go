@@ -1,6 +1,7 @@
 // Package mvcc is the multi-version map (key, subkey) -> bytes under the
-// feature, graph and document stores. It is not durable: the replica runtime
-// rebuilds it from a checkpoint (an export) and its commit log.
+// feature, graph and document stores. An engine is not durable by itself: package
+// local rebuilds it from a commit log and a checkpoint, which is an export of
+// the memory engine, or a manifest of the segments of a DiskEngine.
 //
 // Invariants:
 //   - A (key, subkey) has at most one version per generation. A delete is a
