@@ -59,7 +59,7 @@ func (d *Dialer) exchangeViews(ctx context.Context, name string, mayWait bool) e
 		return err
 	}
 	// An outbox node or coordinator knows the history from the sequencer's leader itself.
-	if caller := d.config.FindNode(d.callerName); caller == nil || !caller.Role.HasRaftGroups() {
+	if !d.isRaftMember() {
 		d.ObserveHistory(response.HistoryId)
 	}
 	if err := d.mergeViews(response.Newer); err != nil {

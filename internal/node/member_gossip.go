@@ -50,10 +50,34 @@ func (d *Dialer) followView(ctx context.Context, viewIndex int) {
 			if failureCount++; hasChanged || err != nil && failureCount < len(peers) {
 				continue
 			}
+			if err != nil && viewIndex == GetViewIndex(cluster.RoleCoordinator, 0) {
+				d.fetchViewsFromHost(ctx)
+			}
 		}
 		failureCount = 0
 		_ = wait.Receive(ctx, due)
 	}
+}
+
+// fetchViewsFromHost asks a random store host of the cluster file, if this process has only the views of that file, whose
+// members may all have been replaced. An outbox node or coordinator does not ask: it may be founding a new cluster, and
+// the host have a disk of the previous one.
+func (d *Dialer) fetchViewsFromHost(ctx context.Context) {
+	hosts := slices.DeleteFunc(d.config.ListNodes(), func(spec *cluster.Node) bool {
+		return spec.Role != cluster.RoleStore || spec.Name == d.callerName
+	})
+	if len(hosts) == 0 || d.isRaftMember() || d.GetMembers().GetHistoryID() != 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberCallTimeout)
+	defer cancel()
+	_ = d.ExchangeViews(ctx, hosts[rand.IntN(len(hosts))].Name) // followView calls again.
+}
+
+// isRaftMember reports whether this process is an outbox node or a coordinator.
+func (d *Dialer) isRaftMember() bool {
+	caller := d.config.FindNode(d.callerName)
+	return caller != nil && caller.Role.HasRaftGroups()
 }
 
 // fetchFirstViews returns once a member of the other role has answered, or none can. The disks of this node and its

@@ -74,10 +74,29 @@ func TestGroupsGrowFromOneToFiveAndShrinkToAnother(t *testing.T) {
 		}
 		waitForRedundancy(c.Cluster, 1, 0)
 
-		// Only the stored views lead the hosts to the members now. A gateway needs an address that still serves.
+		// Only the stored views lead the hosts to the members now.
 		remaining := c.ListNodes("outbox-4", "coordinator-4", "store")
 		c.CutPower(remaining...)
 		c.Start(remaining...)
+		c.requireService()
+	})
+}
+
+func TestNodesWithoutStoredViewsFindTheMembersAfterAllWereReplaced(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+		c.requireService()
+		for _, name := range listIndexed(0) {
+			c.ReplaceMember(name, "new-"+name, "")
+		}
+		c.requireService()
+		c.Kill(listIndexed(0)...)
+
+		// Of the nodes in their cluster file, only the other store hosts know the successors.
+		restarted := c.ListNodes("gateway", "graph-0-0")
+		c.CutPower(restarted...)
+		c.EraseDisks("graph-0-0")
+		c.Start(restarted...)
+		c.WaitUntilServing(restarted...)
 		c.requireService()
 	})
 }
