@@ -7,6 +7,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // checkStream tells a lost connection from a busy gateway by a ping on a new connection. A gateway reads its connections in
@@ -36,11 +37,15 @@ func (s *readStream) endCheck() {
 
 // runCheck ends stream if a new connection answers or fails before ctx ends.
 func (m *readMultiplexer) runCheck(ctx context.Context, gateway int, stream *readStream) {
+	startTime := time.Now()
 	if call, err := stream.openCall(ctx); err == nil {
 		var ping requestQueue
 		ping.addPing()
 		_ = call.SendMsg(encodedMessage(ping.takeMessage())) // a failure also ends RecvMsg
-		_ = call.RecvMsg(messageConsumer(func([]byte) error { return nil }))
+		if call.RecvMsg(messageConsumer(func([]byte) error { return nil })) == nil {
+			// In a busy process the goroutines of two connections run in any order, so stream gets as long again.
+			_ = wait.Sleep(ctx, time.Since(startTime))
+		}
 	}
 	m.update(func(now time.Duration) {
 		if ctx.Err() == nil && m.streams[gateway] == stream {
