@@ -43,3 +43,5 @@ Not built:
 The background build reads the shard at the generation of its last change. An import recorded only the last put as that. So a replica that had loaded a checkpoint
 whose last change was a retraction, and then got `keywords` before its floor passed that, indexed the retracted document. It kept it until its next load. Searches for its words
 failed with `STORE_UNAVAILABLE`, or returned it if the gateway had its body cached. An import now records deletes too.
+
+A test with unusual texts also changed the tokenizer. A variation selector after an emoji had joined the next word, `İstanbul` did not match `istanbul`, and the two cases of Cherokee did not match.

@@ -1,6 +1,7 @@
 package keyword
 
 import (
+	"bytes"
 	"unicode"
 	"unicode/utf8"
 
@@ -82,8 +83,17 @@ func (t *tokenizer) normalizeUnicode(text []byte) {
 			t.normalized = append(t.normalized, '-')
 		// A soft hyphen, a word joiner and a byte order mark are invisible.
 		case '\u00ad', '\u2060', '\ufeff':
+		// Folding turns the Turkish capital "İ" into "i" and a combining dot.
+		case '\u0307':
+			if !bytes.HasSuffix(t.normalized, []byte("i")) {
+				t.normalized = utf8.AppendRune(t.normalized, character)
+			}
 		default:
-			t.normalized = utf8.AppendRune(t.normalized, character)
+			// A variation selector, as after an emoji, is a mark and would be part of a word.
+			// ToLower is for Cherokee, whose cases caseFolder swaps.
+			if !unicode.Is(unicode.Variation_Selector, character) {
+				t.normalized = utf8.AppendRune(t.normalized, unicode.ToLower(character))
+			}
 		}
 	}
 }
