@@ -51,3 +51,34 @@ tests of terms, of schema caching and of capture's server selection, and those i
 | The audit's checker accepts `REVERSE_EDGES_INCOMPLETE` and `BACKFILL_CONFLICT` | Only before the type was first answered, and only for a backfill of reverse edges |
 | The random schedule's wrong disks; the watchdog's 2 minutes of CPU time | It adds cold starts and a survivor that is behind. `TestMissingMountOnAMajority` keeps the former case. The watchdog detects only hangs |
 | `TestVerdictAndWriteSetOutlastRestartsAndTheOutbox` first waits for an answer and for the bound | Its first wait could end before the first marker, when there is no verdict to keep. Its assertions are unchanged |
+
+## The tests that changed from `9ba0ad0` to `7c2f7e4e`
+
+By another independent tester (a model). It listed the 21 test functions that are gone or renamed, and read the differences of the tests of replication,
+the clients' router, the gateway, the stores, the simulation and the audit. Files with a change of a few lines that the authors had not reported were not all read.
+
+**Verdict:** three cases of the `pebble` engine had no successor, and are restored; they pass. Four things are weaker.
+
+| Deleted | Missing case | Now |
+|---|---|---|
+| `TestPebbleReportsDamagedTables` | A read that fails with EIO, and damage that a get or scan finds. The successor had only changed bytes, and only an export | `TestEveryReaderOfAnUnreadableSegmentReportsDamage` |
+| `TestPebbleReportsDamageThatACompactionFinds` | Only a compaction reads the damaged file | The same test |
+| `TestPebbleClosesWhileAKeyCompactionWaitsForSpace` | A shutdown while background work waits for space | `TestHostStopsWhileAFlushWaitsForSpace` |
+
+| Weaker | Left to |
+|---|---|
+| Nothing bounds the `disk` engine's work for deleted subkeys, as `TestPebbleWorkIsLinearInDeletedSubkeys` did by counting comparisons | `TestScanDoesNotPassCollectedSubkeys` for scans; the reproductions `pebble_hub_*` for writes |
+| The engine's test of a full disk no longer requires that unflushed data is bounded | `TestFullDiskInAFlushIsReported`, which requires that the host reports the full disk |
+| The clients' throttle tests set `is_overloaded`. Throttling on refusals alone is withdrawn | The upgrade step: gateways first |
+| The simulation of replication replaces no disk while a change of the view is pending. This limits only its new runs with member changes | `test/recordcheck -schedule members`, which empties a disk during a change |
+
+| At least as strict | Reasons |
+|---|---|
+| `demotion_test.go` | Each scenario of pairing remains, with the same steps. `checkCandidate` and `checkReporters` replace `checkDependents`, and `checkRecoveredVote` the test of the dependent's vote. One test now also tells the demoted member to skip, as `genpin skip-member` does |
+| The calibration's "filters are no harder", with 300 samples instead of 40 | The case with 40 remains as "few filters are known", and requires a higher effort. Three other cases went from 100 to 300 unfiltered samples; "few searches are known" covers the smaller number |
+| `TestSitesMeetTheirLatencyTargets` | The latency limits are unchanged. The slope's limit of 1.1 copies is below the former 1.3, and the constant has its own |
+| `TestDiscardedCutsOfAnotherSetAreNotMerged`, and the audit's `copyOldDisks` | Each only ensures its precondition. The assertions are unchanged, and the excluded case of the second has its own test |
+| The audit's recorder | It names a stream only once that is open, and waits for the first schema. The checker is unchanged |
+| The overload schedule, and `TestReplicaServesItsKeptDataOnceTheRightDisksAreBack` | Stricter: no tolerated timeouts, and no restart |
+| `TestSilentStreamIsReplaced` | The router's test now assumes the lost connection; `TestCallsReconnectAfterTheirConnectionGoesSilent` has a real one |
+| `TestIdleReplicasAreProbedInTurn`, `TestLocationIndexMatchesMap`, `TestExcessBatchesAreRefused`, the tests of compression, of layouts and of lost members | The new rate within 1 instead of 2; moved to `internal/hashindex`; otherwise the same assertions |
