@@ -69,6 +69,7 @@ type sighting struct {
 type checker struct {
 	*report
 	model
+	searchTotals
 	refusals     []interval
 	transactions map[string]*transaction
 	reads        []read
@@ -93,6 +94,7 @@ func checkHistory(recorded *history.History) *report {
 			versions: map[itemKey][]version{}, groupNames: map[string]map[string]bool{},
 			additions: map[string]map[uint64]bool{}, drops: map[string]map[uint64]bool{},
 		},
+		searchTotals: searchTotals{firstAnswers: map[string]string{}},
 		transactions: map[string]*transaction{}, firstSeen: map[uint64]time.Duration{},
 		sessions: map[string]uint64{}, leases: map[string]grant{},
 	}
@@ -120,6 +122,7 @@ func checkHistory(recorded *history.History) *report {
 			c.checkFailure(r)
 		}
 	}
+	c.checkRecall()
 	return c.report
 }
 
@@ -189,7 +192,7 @@ func (c *checker) indexRead(r read) {
 	c.noteGeneration(generation, r.Call)
 	c.sessions[r.response.SessionToken] = generation
 	c.publications = append(c.publications, sighting{r.Received, generation})
-	if r.request.LeaseToken == "" {
+	if r.request.LeaseToken == "" && r.response.LeaseToken != "" {
 		earlier := c.leases[r.response.LeaseToken]
 		c.leases[r.response.LeaseToken] = grant{
 			generation:  generation,
@@ -282,7 +285,7 @@ func (c *checker) listTokenGenerations(r read) (generations []uint64) {
 	return generations
 }
 
-func (c *checker) checkResponse(r read) {
+func (c *checker) checkItems(r read) {
 	generation := r.response.Generation
 	var items []string
 	visitItems(r.request, r.response, func(key itemKey, writtenGeneration uint64, values *structpb.Struct) {
@@ -293,6 +296,15 @@ func (c *checker) checkResponse(r read) {
 	c.require(checkMarkAnswered, len(expected.markStamps) == 0, "%v: needs %v", r, expected.markStamps)
 	c.require(checkGroupRead, !expected.hasUnknownGroup, "%v", r)
 	c.require(checkContents, slices.Equal(items, expected.items), "%v: has %q, expected %q", r, items, expected.items)
+}
+
+func (c *checker) checkResponse(r read) {
+	generation := r.response.Generation
+	if r.isCorpusSearch() {
+		c.checkSearch(r)
+	} else {
+		c.checkItems(r)
+	}
 	if t := c.transactions[r.request.Features.GetEntityId()]; t != nil && t.receiptGeneration != 0 {
 		if c.getEpoch(t.receiptGeneration).branch == trunk {
 			c.require(

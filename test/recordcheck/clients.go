@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
@@ -45,9 +47,9 @@ var routes = map[history.Method]struct {
 
 // clients holds what the writers and readers share.
 type clients struct {
-	writer                *history.Writer
-	seed                  uint64
-	gateways, outboxNodes []*grpc.ClientConn
+	writer   *history.Writer
+	seed     uint64
+	goClient *client.Client
 	// lastReceipt is the newest receipt of any writer, and lastWriteTime is when its request was sent.
 	lastReceipt   atomic.Pointer[genpinv1.AppendResponse]
 	lastWriteTime atomic.Int64
@@ -56,44 +58,82 @@ type clients struct {
 	// schemas caches the schemas of packed rows for good, by history id and schema generation.
 	schemas sync.Map
 
-	mutex sync.Mutex
+	mutex       sync.Mutex
+	connections map[cluster.Role][]connection
 	// stamps has an element for each transaction, and addedNames one for each requested schema extension.
 	stamps, addedNames []string
 	// grants samples the responses whose tokens later reads use.
 	grants []*genpinv1.GetContextResponse
 }
 
-func newClients(config *cluster.Config, writer *history.Writer, seed uint64) (*clients, error) {
-	c := &clients{writer: writer, seed: seed}
+// connection is a gRPC connection to a gateway or an outbox node.
+type connection struct {
+	*grpc.ClientConn
+	node *cluster.Node
+}
+
+func newClients(config *cluster.Config, writer *history.Writer, seed uint64) (c *clients, err error) {
+	c = &clients{writer: writer, seed: seed, connections: map[cluster.Role][]connection{}}
+	for _, node := range config.ListNodes() {
+		if err := c.connectNode(node); err != nil {
+			return nil, err
+		}
+	}
+	// The cache holds about a quarter of the corpus, so that it evicts.
+	options := client.Options{DocumentCache: client.NewDocumentCache(256 << 10)}
+	for _, gateway := range config.Gateways {
+		options.Gateways = append(options.Gateways, gateway.Address)
+	}
+	c.goClient, err = client.New(options)
+	return c, err
+}
+
+// connectNode includes node in the calls, if it is a gateway or an outbox node.
+func (c *clients) connectNode(node *cluster.Node) error {
+	if node.Role != cluster.RoleGateway && node.Role != cluster.RoleOutbox {
+		return nil
+	}
 	parameters := grpc.ConnectParams{
 		Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 1, MaxDelay: retryDelay},
 		MinConnectTimeout: callTimeout,
 	}
-	for _, node := range config.ListNodes() {
-		connections := map[cluster.Role]*[]*grpc.ClientConn{
-			cluster.RoleGateway: &c.gateways, cluster.RoleOutbox: &c.outboxNodes,
-		}[node.Role]
-		if connections == nil {
-			continue
-		}
-		connection, err := grpc.NewClient("passthrough:///"+node.Address,
-			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters))
-		if err != nil {
-			return nil, err
-		}
-		*connections = append(*connections, connection)
+	channel, err := grpc.NewClient("passthrough:///"+node.Address,
+		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters))
+	if err != nil {
+		return err
 	}
-	return c, nil
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.connections[node.Role] = append(c.connections[node.Role], connection{channel, node})
+	return nil
+}
+
+func (c *clients) disconnectNode(node *cluster.Node) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.connections[node.Role] = slices.DeleteFunc(c.connections[node.Role], func(other connection) bool {
+		if other.node == node {
+			_ = other.Close()
+		}
+		return other.node == node
+	})
+}
+
+func (c *clients) drawConnection(role cluster.Role) connection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.connections[role][rand.IntN(len(c.connections[role]))]
 }
 
 func (c *clients) close() {
-	for _, connection := range append(c.gateways, c.outboxNodes...) {
+	_ = c.goClient.Close()
+	for _, connection := range slices.Concat(c.connections[cluster.RoleGateway], c.connections[cluster.RoleOutbox]) {
 		_ = connection.Close()
 	}
 }
 
 // start runs the writers, sources and readers until stop is called.
-func (c *clients) start(ctx context.Context) (stop func()) {
+func (c *clients) start(ctx context.Context, hasSearches bool) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	var clientCount uint64
@@ -111,6 +151,12 @@ func (c *clients) start(ctx context.Context) (stop func()) {
 	for range readerCount {
 		startClient(func(random *rand.Rand) { c.runReader(ctx, random) })
 	}
+	if hasSearches {
+		startClient(func(random *rand.Rand) { c.runCorpusWriter(ctx, random) })
+		for range searcherCount {
+			startClient(func(random *rand.Rand) { c.runSearcher(ctx, random) })
+		}
+	}
 	return func() {
 		cancel()
 		running.Wait()
@@ -119,11 +165,11 @@ func (c *clients) start(ctx context.Context) (stop func()) {
 
 // call makes one attempt on a random node, and records it.
 func (c *clients) call(method history.Method, request, response proto.Message) *history.Error {
-	connections := c.outboxNodes
+	role := cluster.RoleOutbox
 	if routes[method].isGateway {
-		connections = c.gateways
+		role = cluster.RoleGateway
 	}
-	index := rand.IntN(len(connections))
+	connection := c.drawConnection(role)
 	// ExtendSchema waits for the publication of its change.
 	timeout := callTimeout
 	if method == history.ExtendSchema || method == dropFromSchema {
@@ -132,12 +178,12 @@ func (c *clients) call(method history.Method, request, response proto.Message) *
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	sent := c.writer.GetTime()
-	failure := convertError(connections[index].Invoke(ctx, routes[method].name, request, response))
+	failure := convertError(connection.Invoke(ctx, routes[method].name, request, response))
 	received := c.writer.GetTime()
 	if read, isRead := response.(*genpinv1.GetContextResponse); isRead && failure == nil && !c.unpackRows(read) {
 		return &history.Error{Message: "the schema of a packed row is not available"}
 	}
-	call, err := history.NewCall(method, fmt.Sprint("node ", index), sent, received, request, response, failure)
+	call, err := history.NewCall(method, connection.node.Name, sent, received, request, response, failure)
 	if err != nil {
 		panic(err) // Every message is valid.
 	}

@@ -68,11 +68,21 @@ var corruptions = []corruption{
 	{checkError, func(r *read) bool { return r.isDefault() && failRead(r, "HISTORY_MISMATCH", nil) }},
 }
 
-// checkCorruptions shows that the checks can fail: it gives each successful read one corruption, and requires more
-// violations of each corruption's check than result has.
-func checkCorruptions(recorded *history.History, result *report) {
+// searchCorruptions apply to searches of the corpus with at least one hit.
+var searchCorruptions = []corruption{
+	{checkSearchRepeats, func(r *read) bool { r.response.Documents[0].Score++; return r.request.LeaseToken != "" }},
+	{checkSearchHits, func(r *read) bool { r.response.Documents[0].Text += " stale"; return true }},
+	{checkSearchExact, func(r *read) bool { r.request.Documents.Exact = true; return r.request.Documents.Text == "" }},
+}
+
+// checkWithCorruptions shows that the checks can fail: it gives each successful read one corruption, and requires more
+// violations of each corruption's check than the record itself has. It returns the report of both.
+func checkWithCorruptions(recorded *history.History) *report {
+	results := make(chan *report)
+	go func() { results <- checkHistory(recorded) }()
 	corrupted := *recorded
 	corrupted.Calls = slices.Clone(recorded.Calls)
+	hasSearches := false
 	for index, call := range recorded.Calls {
 		if call.Method != history.GetContext || call.Error != nil {
 			continue
@@ -81,8 +91,13 @@ func checkCorruptions(recorded *history.History, result *report) {
 			Call: &history.Call{}, request: decodeMessage(call.Request, &genpinv1.GetContextRequest{}),
 			response: decodeMessage(call.Response, &genpinv1.GetContextResponse{}),
 		}
+		choices := corruptions
+		if r.isCorpusSearch() && len(r.response.Documents) > 0 {
+			choices = searchCorruptions
+			hasSearches = true
+		}
 		// Half of the reads stay intact, so that the model keeps its evidence.
-		if choice := index % (2 * len(corruptions)); choice < len(corruptions) && corruptions[choice].apply(&r) {
+		if choice := index % (2 * len(choices)); choice < len(choices) && choices[choice].apply(&r) {
 			corrupted.Calls[index], _ = history.NewCall(
 				call.Method,
 				call.Node,
@@ -95,7 +110,13 @@ func checkCorruptions(recorded *history.History, result *report) {
 		}
 	}
 	counts := checkHistory(&corrupted).violationCounts
-	for _, c := range corruptions {
+	result := <-results
+	expected := corruptions
+	if hasSearches {
+		expected = slices.Concat(corruptions, searchCorruptions)
+	}
+	for _, c := range expected {
 		result.require(checkPlanted, counts[c.check] > result.violationCounts[c.check], "%s", c.check)
 	}
+	return result
 }

@@ -1,6 +1,7 @@
 // Command recordcheck records clients while a cluster of processes is rolled back, restarted and cut off, and checks
 // the record. It covers what test/audit does not: discarded generations, the location's marker, invalid items, the
-// schema of a generation, and sources that write only some data. scripts/check-records runs both.
+// schema of a generation, sources that write only some data, member changes, sites, and approximate and keyword
+// searches. scripts/check-records runs both.
 package main
 
 import (
@@ -28,6 +29,8 @@ const (
 
 type options struct {
 	binary, directory, engine string
+	scheduleName              string
+	hasSearches               bool
 	seed                      uint64
 	setCount                  int
 	duration                  time.Duration
@@ -43,6 +46,8 @@ func main() {
 	)
 	flag.StringVar(&o.directory, "directory", "recordcheck-output", "receives the record, the data and the logs")
 	flag.StringVar(&o.engine, "engine", string(cluster.EngineMemory), "memory or disk")
+	flag.StringVar(&o.scheduleName, "schedule", rollbackSchedule, "rollbacks, members or sites")
+	flag.BoolVar(&o.hasSearches, "searches", false, "adds a corpus with approximate and keyword searches")
 	flag.Uint64Var(&o.seed, "seed", 1, "selects the workload and the faults")
 	flag.IntVar(&o.setCount, "outbox-set-count", 1, "number of outbox sets")
 	flag.DurationVar(&o.duration, "duration", 3*time.Minute, "time after which no further episode of faults begins")
@@ -57,9 +62,7 @@ func main() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	result := checkHistory(recorded)
-	checkCorruptions(recorded, result)
-	if result.printTable(os.Stdout) > 0 {
+	if checkWithCorruptions(recorded).printTable(os.Stdout) > 0 {
 		os.Exit(1)
 	}
 }
@@ -71,12 +74,20 @@ func recordCluster(o options, path string) (err error) {
 		FeatureShardCount: 3, GraphShardCount: 3, DocumentShardCount: 3, ReplicaCount: 2,
 		FeatureShardsPerHost: 3, GraphShardsPerHost: 3, DocumentShardsPerHost: 3,
 	}
+	if o.scheduleName == siteSchedule {
+		shape.SiteCount = siteCount
+		shape.GatewayCount = siteCount
+		shape.ReplicaCount = siteCount
+	}
 	config, err := supervisor.System{}.NewConfig(shape, filepath.Join(o.directory, "data"))
 	if err != nil {
 		return err
 	}
 	defer config.ReleasePorts()
 	config.FaultInjection = true
+	if shape.SiteCount > 0 {
+		config.EmulatedLinks = listEmulatedLinks()
+	}
 	audit.SetLeaseTTL(config, leaseTTL)
 	config.Checkpoint.Interval = 4 * time.Second
 	for _, kind := range cluster.StoreKinds {
@@ -123,7 +134,12 @@ func runWorkload(ctx context.Context, o options, nodes *supervisor.Supervisor, f
 	if err := clients.createSchema(ctx); err != nil {
 		return err
 	}
-	stopClients := clients.start(ctx)
+	if o.hasSearches {
+		if err := clients.enableIndexes(ctx); err != nil {
+			return err
+		}
+	}
+	stopClients := clients.start(ctx, o.hasSearches)
 	err = newSchedule(o, nodes, faults, clients).run(ctx)
 	stopClients()
 	if err != nil {

@@ -37,6 +37,8 @@ type model struct {
 	ancestry
 	// versions ascend by generation.
 	versions map[itemKey][]version
+	// documentVersions has the versions of each document, so that a search needs no lookups.
+	documentVersions [][]version
 	// groupNames holds the groups that were ever written for each entity.
 	groupNames map[string]map[string]bool
 	// additions and drops hold the generations of the schema changes, by the name of their group and column.
@@ -70,7 +72,8 @@ func getItemKey(event *genpinv1.Event) itemKey {
 	case event.GetPutNode() != nil || item.GetNodeType() != "":
 		return itemKey{"node", cmp.Or(event.GetPutNode().GetId(), item.GetId()), ""}
 	}
-	return itemKey{"document", cmp.Or(event.GetPutDocument().GetId(), item.GetId()), ""}
+	id := cmp.Or(event.GetPutDocument().GetId(), event.GetRetractDocument().GetId(), item.GetId())
+	return itemKey{"document", id, ""}
 }
 
 func (m *model) addTransactions(transactions map[string]*transaction) {
@@ -85,7 +88,10 @@ func (m *model) addTransactions(transactions map[string]*transaction) {
 			}
 		}
 	}
-	for _, versions := range m.versions {
+	for key, versions := range m.versions {
+		if key.kind == "document" {
+			m.documentVersions = append(m.documentVersions, versions)
+		}
 		slices.SortFunc(versions, func(a, b version) int {
 			return cmp.Or(
 				cmp.Compare(a.generation, b.generation),
@@ -97,7 +103,10 @@ func (m *model) addTransactions(transactions map[string]*transaction) {
 
 // getVersion returns the zero version for an item that generation lacks.
 func (m *model) getVersion(key itemKey, generation uint64) version {
-	versions := m.versions[key]
+	return m.findVersion(m.versions[key], generation)
+}
+
+func (m *model) findVersion(versions []version, generation uint64) version {
 	count := sort.Search(len(versions), func(index int) bool { return versions[index].generation > generation })
 	for _, candidate := range slices.Backward(versions[:count]) {
 		if m.contains(generation, candidate.generation) {
@@ -173,7 +182,7 @@ func (m *model) computeAnswer(request *genpinv1.GetContextRequest, generation ui
 		}
 	}
 	markCount := 0
-	if request.Documents != nil {
+	if request.Documents != nil && request.Documents.K != searchResultCount {
 		key := itemKey{"document", request.Documents.Filters[0].Values[0], ""}
 		if len(m.getVersion(key, generation).event.GetPutDocument().GetVector()) > 0 {
 			m.addItem(&a, key, generation)

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/row"
 	"github.com/bilmora/genpin/test/audit/history"
@@ -150,7 +151,7 @@ func (c *clients) fetchSchema(group *genpinv1.FeatureGroup) *genpinv1.Schema {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	schema, err := genpinv1.NewReadServiceClient(c.gateways[rand.IntN(len(c.gateways))]).GetSchema(ctx, request)
+	schema, err := genpinv1.NewReadServiceClient(c.drawConnection(cluster.RoleGateway)).GetSchema(ctx, request)
 	if err == nil {
 		c.schemas.Store(key, schema)
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"time"
@@ -17,6 +16,9 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
+
+// The values of -schedule.
+const rollbackSchedule, memberSchedule, siteSchedule = "rollbacks", "members", "sites"
 
 // The faults that the checker interprets. Each is recorded while every node with a disk is down.
 const (
@@ -40,23 +42,36 @@ type schedule struct {
 	clients *clients
 	random  *rand.Rand
 	// location is the backup location's directory.
-	location       string
-	nodesWithDisks []*cluster.Node
+	location string
+	// activeNodes includes added members, and excludes removed ones.
+	activeNodes []*cluster.Node
 }
 
 func newSchedule(o options, nodes *supervisor.Supervisor, faults *injector.Injector, c *clients) *schedule {
 	s := &schedule{options: o, nodes: nodes, faults: faults, clients: c, random: rand.New(rand.NewPCG(o.seed, 0))}
 	s.location = filepath.Join(nodes.Config.DataDirectory, "_backups")
-	s.nodesWithDisks = slices.DeleteFunc(slices.Clone(nodes.Config.ListNodes()), func(node *cluster.Node) bool {
-		return node.Role == cluster.RoleGateway
-	})
+	s.activeNodes = nodes.Config.ListNodes()
 	return s
 }
 
+func (s *schedule) listNodesWithDisks() []*cluster.Node {
+	return s.selectNodes(func(node *cluster.Node) bool { return node.Role != cluster.RoleGateway })
+}
+
 func (s *schedule) run(ctx context.Context) error {
-	episodes := []func(context.Context) error{
-		s.rollBackEverything, s.rollBackEverything, s.rollBackAndUndo, s.rollBackAndUndo, s.unmountLocation,
-		s.restartMajority, s.impairNodes, s.impairNodes,
+	episodes := map[string][]func(context.Context) error{
+		rollbackSchedule: {
+			s.rollBackEverything, s.rollBackEverything, s.rollBackAndUndo, s.rollBackAndUndo, s.unmountLocation,
+			s.restartMajority, s.impairNodes, s.impairNodes,
+		},
+		memberSchedule: {
+			s.replaceMember, s.replaceMember, s.replaceMember, s.demoteMember, s.demoteMember, s.addAndRemoveMember,
+			s.impairNodes,
+		},
+		siteSchedule: {s.loseSite, s.loseSite, s.loseSite, s.loseSite, s.cutLink, s.replaceMember, s.impairNodes},
+	}[s.scheduleName]
+	if episodes == nil {
+		return fmt.Errorf("-schedule is %q, expected rollbacks, members or sites", s.scheduleName)
 	}
 	deadline := time.Now().Add(s.duration)
 	for index := 0; time.Now().Before(deadline); index = (index + 1) % len(episodes) {
@@ -95,7 +110,7 @@ func applyToNodes(nodes []*cluster.Node, action func(name string) error) (err er
 
 // restartCluster kills every node with a disk, and sometimes the gateways, and calls duringOutage before they start.
 func (s *schedule) restartCluster(duringOutage func() error) error {
-	nodes := slices.Clone(pickElement(s.random, s.nodesWithDisks, s.nodesWithDisks, s.nodes.Config.ListNodes()))
+	nodes := slices.Clone(pickElement(s.random, s.listNodesWithDisks(), s.listNodesWithDisks(), s.activeNodes))
 	s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	s.recordFault("restart of the cluster", fmt.Sprint(len(nodes), " nodes"))
 	return errors.Join(applyToNodes(nodes, s.faults.Kill), duringOutage(), applyToNodes(nodes, s.faults.Start))
@@ -104,7 +119,7 @@ func (s *schedule) restartCluster(duringOutage func() error) error {
 // copyEverything copies every disk and the backup location. The nodes must be down.
 func (s *schedule) copyEverything(ctx context.Context) error {
 	return errors.Join(
-		applyToNodes(s.nodesWithDisks, func(name string) error { return s.faults.CopyDisk(ctx, name) }),
+		applyToNodes(s.listNodesWithDisks(), func(name string) error { return s.faults.CopyDisk(ctx, name) }),
 		os.RemoveAll(s.location+".copy"),
 		os.CopyFS(s.location+".copy", os.DirFS(s.location)))
 }
@@ -131,7 +146,7 @@ func (s *schedule) rollBackEverything(ctx context.Context) error {
 	return s.restartCluster(func() error {
 		s.recordFault(branchEnd, "")
 		return errors.Join(
-			applyToNodes(s.nodesWithDisks, s.restoreDisk),
+			applyToNodes(s.listNodesWithDisks(), s.restoreDisk),
 			replaceDirectory(s.location, s.location+".copy"),
 		)
 	})
@@ -145,7 +160,7 @@ func (s *schedule) rollBackAndUndo(ctx context.Context) error {
 		return err
 	}
 	witness := pickElement(s.random, "archive", "coordinators", "replicas")
-	nodes := slices.DeleteFunc(slices.Clone(s.nodesWithDisks), func(node *cluster.Node) bool {
+	nodes := slices.DeleteFunc(s.listNodesWithDisks(), func(node *cluster.Node) bool {
 		return witness == "coordinators" && node.Role == cluster.RoleCoordinator ||
 			witness == "replicas" && node.Role == cluster.RoleStore
 	})
@@ -195,10 +210,8 @@ func (s *schedule) unmountLocation(ctx context.Context) error {
 		if !isLost {
 			return replaceDirectory(s.location, s.location+".aside")
 		}
-		output, err := exec.CommandContext(ctx, s.binary, "backups", "mark", "--config", s.nodes.GetConfigPath()).
-			CombinedOutput()
-		if err != nil {
-			return fmt.Errorf("genpin backups mark: %w: %s", err, output)
+		if err := s.runCommand(ctx, "backups", "mark"); err != nil {
+			return err
 		}
 		return os.RemoveAll(s.location + ".aside")
 	})
@@ -219,7 +232,7 @@ func (s *schedule) restartMajority(ctx context.Context) error {
 
 // impairNodes kills, pauses or cuts off three random nodes at once. At most one of them loses its disk.
 func (s *schedule) impairNodes(ctx context.Context) (err error) {
-	nodes := s.nodes.Config.ListNodes()
+	nodes := s.activeNodes
 	var repairs []func() error
 	for position, index := range s.random.Perm(len(nodes))[:3] {
 		name := nodes[index].Name
@@ -242,7 +255,7 @@ func (s *schedule) impairNodes(ctx context.Context) (err error) {
 func (s *schedule) waitUntilServing(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
-	return s.nodes.WaitUntilServing(ctx)
+	return s.nodes.WaitUntilServing(ctx, listNames(s.activeNodes)...)
 }
 
 func (s *schedule) impairNode(ctx context.Context, kind, name string) (repair func() error, err error) {
@@ -256,7 +269,7 @@ func (s *schedule) impairNode(ctx context.Context, kind, name string) (repair fu
 		return func() error { return s.faults.Resume(name) }, s.faults.Pause(ctx, name)
 	}
 	var senders, receivers []string
-	for _, node := range s.nodes.Config.ListNodes() {
+	for _, node := range s.nodes.ListNodes() {
 		if node.Name != name {
 			senders = append(senders, node.Name)
 		}

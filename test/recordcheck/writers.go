@@ -25,7 +25,7 @@ const (
 	addedPrefix = "added_"
 )
 
-var queryVector = []float32{1, 0}
+var queryVector = append([]float32{1}, make([]float32, dimension-1)...)
 
 func formatOwner(index int) string { return fmt.Sprint("owner-", index) }
 
@@ -43,7 +43,7 @@ func (c *clients) createSchema(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	schema := &genpinv1.Schema{
-		Documents: &genpinv1.DocumentSchema{Dimension: 2, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT},
+		Documents: &genpinv1.DocumentSchema{Dimension: dimension, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT},
 	}
 	for _, name := range []string{baseGroup, markedGroup, wideGroup, featureSource} {
 		schema.FeatureGroups = append(
