@@ -97,6 +97,16 @@ nameless mapped files.
 The first run at 10M × 768 never reached a search. After 8,900 CPU s the *exact* index was still being built; its search for anchors makes up to 12,000 exact searches, at each growth by a quarter.
 A vector with a recall now keeps the exact layout that it had at 128 MiB of codes.
 
+`BenchmarkSyntheticScale` then ran on the busy machine, with rows that are **synthetic**: each is a row of `mpnet` plus 0.6 times the difference of two others. The queries are real. Everything was in memory, so the files were not measured at this size.
+
+| Measure | Target | Three runs of one build |
+|---|---|---|
+| Searches a CPU second, on four goroutines beside 1,000 updates/s, whose CPU counts | 1,000 at recall 0.95 | 945 (**missed**), 1,004, 1,026 at recall 0.960; 5th percentile 0.80 |
+| Bytes a row: the index; the record's header and locations | 1,500 | 998; 80 |
+| CPU time of training; of a build; size of the definition | | 357 s; 2,350 s; 54 MB |
+
+Ten times the rows of twice the dimension cost about seven times the time of `minilm`. The build is the open problem: a restart on 16 cores takes 2.5 minutes, because the lists of a row are not stored.
+
 ## Filters
 
 Random filters on `minilm`, each at its own effort for a mean recall of 0.95. Unfiltered searches needed 27, and took 149 µs in the same run.
