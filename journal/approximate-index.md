@@ -134,3 +134,36 @@ The target against faiss is missed: it would need 70 to 80 µs, the time of the 
 
 No machine had AVX-512, so those two kernels were neither tuned nor timed. Their machine code ran in the Bochs emulator on random inputs of four widths, and gave the bits of the AVX2 kernels.
 The arm64 kernels passed the kernel tests and the test of fixed bits under QEMU, and were not timed either.
+
+## In the cluster
+
+One run at `1af6a5d` on an idle Zen 3 with 32 CPUs, with `--set vector_set=minilm --set recall=0.95 --set document_count=1000000`. No answer was wrong. The steps of a profile share one cluster, so they are not independent runs.
+
+`local-real` had 200,000 customers and steps of 12 s, and `local` steps of 10 s. Queries are uniform, not Zipf.
+
+| Profile | Offered; answered reads/s | Errors | p50; p99 ms | Cores; of the document hosts | Recall; 5th percentile |
+|---|---|--:|---|---|---|
+| `local` | 30,000, twice | 0 | 1.8–2.0; 5.8–5.9 | 9.0–9.2; 3.1–3.3 | |
+| `local-real`, at the first cautious effort | 5,000 | 0 | 2.0; 17 | 8.0; 4.4 | 0.989; 0.95 |
+| `local-real` (the generator fell behind, so invalid) | 30,000; 29,959 | 0 | 598; 1,753 | 20.4; 14.7 | 0.977; 0.90 |
+| `local-real` | 30,000; 27,932 | 24,976 | 999; infinite | 19.7; 14.1 | 0.977; 0.90 |
+| `local-real` | 30,000; 25,539 | 53,590 | 614; infinite | 20.1; 14.3 | 0.979; 0.90 |
+
+**The target is missed by far:** a read costs the document hosts 490 to 560 µs, where 270 are allowed. We had extrapolated from the lone query at a mean recall of 0.95. What that left out:
+
+- The bound on the worst queries raises the effort from 27 to about 32, and the mean to 0.977. That is about 1.5 times the work.
+- The tenth of the reads that have a filter, of about 4% of the documents, took 40% of the search time in a run at 2,000 reads/s.
+- The calibration's exact searches were at least 7% of a host's profile.
+
+Not found: why the queues grew while the two hosts used 14 of their 24 processors. The first things to check are the balance between the replicas, and the scheduler's passes, in which one slow filtered search delays up to 127 others.
+The next thing to build is a cheaper plan for filters of 1 to 10%, such as a 1-bit code for each row in the order of the segments, as one more cap.
+
+`peer` had servers on six CPUs, no filter, and steps of 6 s, while PostgreSQL's index was being built on ten other CPUs. PostgreSQL 18 with pgvector 0.8 ran afterwards on the same six, with the same vectors and writes, for 8 s at each of 6, 8 and 12 connections.
+It had `halfvec` HNSW with `m` 24 and `ef_search` 64, at recall 0.954. No other index of it was tried, so its best may be faster.
+
+| | Reads/s | p99 ms | Cores | Recall |
+|---|---|---|---|---|
+| genpin | 3,000; 6,000; 8,000; 10,000; 12,000 | 7.7; 5.6; 7.6; **12.2**; 6.6 | 2.9; 3.1; 4.0; 4.4; 4.0 | 0.972–0.986 |
+| PostgreSQL | 2,010; 1,892; 1,847 | 4.8; 9.6; 13.4 | 5.8–6.0 | 0.954 |
+
+That is 6.0 times at the highest step, and 4.0 times at the highest below which every step met 10 ms. The target of 5 is so not shown reliably.
