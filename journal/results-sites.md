@@ -21,3 +21,27 @@ One idle 32-core Zen 3 runs all 21 nodes and the generator. Each figure is from 
 | 48, 6 | 0.54 | 0.15 | 0.16 | 0.10 | 0.13 |
 | 96, 12 | 0.89 | 0.18 | 0.23 | 0.22 | 0.25 |
 | 192, 24 | 1.76 | 0.23 | 0.36 | 0.53 | 0.64 |
+
+## At commits `ffc2150f` and `8878be6e`
+
+The machine's host withheld 43 and 61 CPU seconds during the first two of these runs, and 1 during the third. No run had an error or a violation.
+
+| Run | Result |
+|---|---|
+| `sites`, 30,000 reads/s, `max_staleness` of 500 ms | The bound held. Local p99 **7.4, 8.2 and 7.7 ms**, default 39.4, 38.4 and 49.2 ms, visibility 340 ms, 1.03 copies of the log, 14.6 cores |
+| `membership` on `sites`, 10,000 reads/s | 0.01 unavailable seconds |
+| `site-loss` at its full 60,000 reads/s | **Invalid**: the generator was 5.6 ms late. **3.78 unavailable seconds** (target 2), slowest append 1.20 s |
+
+In that `site-loss` run, the p99 of each second was:
+
+| Phase | p99, ms |
+|---|---|
+| Before the fault, just after the rate doubled | 376 to 565 |
+| The second of the loss; the next 14 | 868; 104 to 123 |
+| The restart of a second site's member, which leaves no majority | 663 to 1,949, for 4 s. Publication paused for 1.76 s |
+| The rebuild, which took 24.8 s | 247 to 983, for 19 s |
+
+So the loss itself is cheap, and the restart and the rebuild cause the miss. **The other sites did not keep their latency during the rebuild:** their local p99 was 446 ms.
+The cause was not isolated. The new site's nodes share the other sites' processors here, on a machine that the doubled rate had already saturated. Two things in the product may add to it:
+the outbox's copy of its log is not paced, and new gateways take their site's clients before its hosts have the shards, so they read from the other sites with cold caches.
+Pacing was not compared with its absence at one rate, so its gain is unmeasured.
