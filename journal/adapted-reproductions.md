@@ -3,6 +3,9 @@
 By an independent tester (a model), who wrote none of the fixes that the scripts are about. [adapted-reproductions.patch](adapted-reproductions.patch) is the
 difference from the scripts of `1f8b8a7`. The two earlier adaptations are in this file's history.
 
+**On `b75665bc`, 159 of 160 scripts pass**, as checked by a second tester (a model). The failure is K25. Three of the 159 had ended with an error of their setup, and passed
+in a second run: one had lost files of the Go build cache, and two needed the change of `lib/harness.py` below. The controls were not run.
+
 **On `cd44eb6`, 159 of 160 scripts pass.** The failure is K25. An earlier run on `eccc29d` was stopped after 153 scripts, with the same single failure.
 The controls were not run, and neither were the adapted scripts on the release that had their bugs.
 
@@ -12,6 +15,7 @@ The controls were not run, and neither were the adapted scripts on the release t
 | `source_operations`, `invalidated_reserved_slot_is_reused` | `max_source_lag: 8760h`, because they read while capture is stopped | As strict. That is the former behavior, and `stopped_source_mixes_versions` covers the default |
 | `idle_cluster_never_refills_backups` | The automatic refill is withdrawn | As strict. It requires that the location stays empty, that status names the command, and the original result after that |
 | `cli_backfill_interrupt_finishes_backfill` | Its pipe has an end record | It did not require the refusal of a pipe without one. Now it does, and that the backfill stays open |
+| `lib/harness.py`, for `slow_reads_fill_window` and `read_burst_unbounded_memory` | It took every field of a `ContextResultBatch` for a result, and now skips the new `is_overloaded` | As strict: it still counts every result |
 | `lost_snapshot_exits`, `delayed_open_fences_own_capture`, `search_path_function_runs_as_capture` | They passed unchanged, but would have passed without their trigger too | They now require it, and pass |
 
 Of the other scripts, nine were read for a missing trigger, and the rest were judged only by their last line of output.

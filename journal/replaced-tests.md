@@ -55,9 +55,10 @@ tests of terms, of schema caching and of capture's server selection, and those i
 ## The tests that changed from `9ba0ad0` to `7c2f7e4e`
 
 By another independent tester (a model). It listed the 21 test functions that are gone or renamed, and read the differences of the tests of replication,
-the clients' router, the gateway, the stores, the simulation and the audit. Files with a change of a few lines that the authors had not reported were not all read.
+the clients' router, the gateway, the stores, the simulation and the audit. It also read the later changes up to `c168a90b`.
+The deleted tests of `pebble` were compared by their assertions.
 
-**Verdict:** three cases of the `pebble` engine had no successor, and are restored; they pass. Four things are weaker.
+**Verdict:** three cases of the `pebble` engine had no successor, and are restored; they pass. Five things are weaker.
 
 | Deleted | Missing case | Now |
 |---|---|---|
@@ -70,6 +71,7 @@ the clients' router, the gateway, the stores, the simulation and the audit. File
 | Nothing bounds the `disk` engine's work for deleted subkeys, as `TestPebbleWorkIsLinearInDeletedSubkeys` did by counting comparisons | `TestScanDoesNotPassCollectedSubkeys` for scans; the reproductions `pebble_hub_*` for writes |
 | The engine's test of a full disk no longer requires that unflushed data is bounded | `TestFullDiskInAFlushIsReported`, which requires that the host reports the full disk |
 | The clients' throttle tests set `is_overloaded`. Throttling on refusals alone is withdrawn | The upgrade step: gateways first |
+| The test of split votes requires jitter only once elections back off, and no longer after the first failure | Withdrawn with that behavior, which delayed the failover from a slow site |
 | The simulation of replication replaces no disk while a change of the view is pending. This limits only its new runs with member changes | `test/recordcheck -schedule members`, which empties a disk during a change |
 
 | At least as strict | Reasons |
