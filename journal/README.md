@@ -43,7 +43,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Relays, and the idle CPU of a large cluster](site-relays.md)
 - [How a client finds its site](client-sites.md)
 - [Rebuilding a site](site-rebuild.md)
-- [Three sites on one machine](site-benchmark.md)
+- [Three sites on one machine](site-benchmark.md), and [its runs](results-sites.md)
 
 ## Stores
 
