@@ -1,9 +1,131 @@
 # Record checks
 
-`scripts/check-records` runs six clusters of real processes under faults for three minutes: two with `test/audit`, and four with `test/recordcheck`.
+`scripts/check-records` runs ten clusters of real processes under faults for three minutes: two with `test/audit`, and eight with `test/recordcheck`.
 An independent tester (a model) wrote the second, because the audit has one history, no invalid items or dropped columns, and one source that writes all data.
 It rolls back every disk and the backup location, undoes refused rollbacks, and unmounts or loses the location. It derives ancestry from the times of those faults,
 and not from the cluster's lineage. Other work shared the machine, at a load average of 30 to 150 on 32 CPUs.
+
+## A record check of `e75a0d9d`
+
+Another independent tester (a model) added the schedules `members` and `sites`, and searches of a changing corpus. Both engines ran each schedule, at a load average of 60 to 180.
+**No run found a wrong answer or a lost write.** The contents of one audit of the last run were not checked.
+
+| Promise | How it is checked |
+|---|---|
+| Members are replaced, added and removed through any crash | Kills, pauses, cuts, empty disks and cold starts during the change. The clients keep calling the removed node |
+| After a demotion the others can restart | Service is required after one or both have |
+| P11: the promises hold through the loss of one of three sites, and tokens work everywhere | Every check, with each call sent to a random site. Service is required during the loss, and with one link cut |
+| P8: an approximate or keyword search repeats, and k matches give k hits with exact scores | Leased searches are repeated on any gateway, and compared with a model |
+| The document cache and shared memory change no answer | Half of the searches use the Go client, with a cache that is smaller than the corpus |
+| The `disk` engine keeps every promise | Every check |
+
+Not covered: overload and several loops (the load is a few hundred calls a second for each cluster of `test/recordcheck`), the latencies and failover times of sites, `genpin site rebuild`, groups of five, changes of gateways,
+the values of BM25 scores and the ranking of several words, erasure, capture and upgrades.
+
+| Run | Violations | Finding |
+|---|---|---|
+| First, `b75665bc`, seeds 301 to 306, six clusters | 4 `SOURCE_LAGGING` | [K940](bugs/bug-k940-source-lag-outlasts-its-cause.md), open |
+| Trials of the new schedules, 14 clusters | 3 runs saw no demotion | The schedule's error: `genpin status` shows a member that is down only as unreachable |
+| | 1 run had no service after a restart | The schedule's error: it restarted a site while the demotion was in progress, which is K25. It now waits for the completion. Nobody else has checked these two corrections |
+| | 11 `SOURCE_LAGGING` | K940 |
+| Last, `e75a0d9d`, seeds 401 to 410 | 6 `SOURCE_LAGGING` | K940, in one case just after the stream's first marker |
+| | Audit seed 401: set 1 did not recover, so it has no final scan | [K941](bugs/bug-k941-no-demotion-without-set-0.md), open |
+
+| Promise and check | First: checks | Violations | Last: checks | Violations |
+|---|--:|--:|--:|--:|
+| P1 refused disks, and a cold start without the marked location, acknowledge nothing | 5013 | 0 | 4674 | 0 |
+| P1 the final scan has each acknowledged write that no undetectable rollback has discarded | 17876 | 0 | 41223 | 0 |
+| P2 a response equals the model at its generation, also in a discarded branch | 163854 | 0 | 254767 | 0 |
+| P3 a default read contains every earlier publication that is not discarded | 107323 | 0 | 184868 | 0 |
+| P3 a discarded token gets no answer from another branch | 30696 | 0 | 19133 | 0 |
+| P3 a read contains the generation of each session token | 88357 | 0 | 149826 | 0 |
+| P4 a store error names a store that the read uses | 1513 | 0 | 2615 | 0 |
+| P4 staleness is within max_staleness | 19466 | 0 | 32742 | 0 |
+| P5 a lease gets its generation, and does not expire early | 37065 | 0 | 87472 | 0 |
+| P6 a transaction has one generation in a branch | 34195 | 0 | 60717 | 0 |
+| P7 a write contains every write that was acknowledged before it and is not discarded | 34003 | 0 | 60531 | 0 |
+| P8 a search repeats at its generation: on any gateway and replica, with or without the cache |  |  | 23104 | 0 |
+| P8 an exact search, and that of one keyword, gives the top k |  |  | 4579 | 0 |
+| P8 k matches give k hits, in order, each with the body and score of that generation |  |  | 16173 | 0 |
+| P8 the mean recall of a run reaches the schema's |  |  | 4 | 0 |
+| P9 SOURCE_LAGGING names a stream whose data the read uses | 3833 | 0 | 6670 | 0 |
+| P9 a default read gets SOURCE_LAGGING only if the source is at least half its bound behind (timing) | 2688 | 4 | 4549 | 6 |
+| P9 no answer pairs a write with a source that is older than the bound | 57876 | 0 | 86685 | 0 |
+| P9 staleness covers each source whose data the read uses | 48602 | 0 | 79000 | 0 |
+| audit: P1 | 59204 | 0 | 27268 | 0 |
+| audit: P10 | 8529 | 0 | 11478 | 0 |
+| audit: P2 | 178615 | 0 | 98311 | 0 |
+| audit: P3 | 141379 | 0 | 99909 | 0 |
+| audit: P4 | 13223 | 0 | 9868 | 0 |
+| audit: P5 | 35707 | 0 | 24704 | 0 |
+| audit: P6 | 60129 | 0 | 40495 | 0 |
+| audit: P7 | 57349 | 0 | 26397 | 0 |
+| audit: P8 | 87489 | 0 | 46855 | 0 |
+| audit: P9 | 47048 | 0 | 25604 | 0 |
+| audit: backfill retries | 1096 | 0 | 675 | 0 |
+| audit: backfills | 6825 | 0 | 3292 | 0 |
+| audit: errors | 65645 | 0 | 51943 | 0 |
+| audit: initial load | 121427 | 0 | 116461 | 0 |
+| audit: keys and entities | 60836 | 0 | 33840 | 0 |
+| audit: named vectors | 8944 | 0 | 4731 | 0 |
+| audit: own documents | 10836 | 0 | 5999 | 0 |
+| audit: pages | 11520 | 0 | 4181 | 0 |
+| audit: predicates | 34711 | 0 | 19432 | 0 |
+| audit: recovery | 2 | 0 | 2 | 2 |
+| audit: restore | 17297 | 0 | 9621 | 0 |
+| audit: staged transactions | 2864 | 0 | 2394 | 0 |
+| audit: staleness | 159914 | 0 | 101829 | 0 |
+| audit: streams | 1835 | 0 | 773 | 0 |
+| audit: walk filters | 35859 | 0 | 19237 | 0 |
+| errors: the reason is documented for the situation | 99752 | 0 | 123533 | 0 |
+| invalid items: INVALID_ITEM names a current mark that the read needs | 14471 | 0 | 22054 | 0 |
+| invalid items: no read that needs a mark is answered | 163854 | 0 | 254767 | 0 |
+| planted: a corrupted record is rejected | 56 | 0 | 124 | 0 |
+| recovery: no process ends by itself, and service resumes after each episode | 4 | 0 | 8 | 0 |
+| schema: a read is refused only for such a group | 10922 | 0 | 17145 | 0 |
+| schema: no read that names a group outside its generation's schema is answered | 163854 | 0 | 254767 | 0 |
+| (acknowledged writes in discarded branches) | 7482 |  | 5697 |  |
+| (approximate searches that differ from the exact top k) |  |  | 3668 |  |
+| (approximate searches) |  |  | 8984 |  |
+| (audit: faults) | 508 |  | 435 |  |
+| (epochs) | 84 |  | 95 |  |
+| (faults: addition and removal of a member) |  |  | 6 |  |
+| (faults: copy for a rollback) | 16 |  | 15 |  |
+| (faults: cut during a member change) |  |  | 12 |  |
+| (faults: cut link between sites) |  |  | 5 |  |
+| (faults: cut) | 17 |  | 20 |  |
+| (faults: demotion after cut) |  |  | 4 |  |
+| (faults: demotion after empty disk) |  |  | 2 |  |
+| (faults: demotion after kill) |  |  | 1 |  |
+| (faults: demotion after pause) |  |  | 2 |  |
+| (faults: empty disk during a member change) |  |  | 8 |  |
+| (faults: empty disk) | 8 |  | 13 |  |
+| (faults: end of the refusal) | 23 |  | 22 |  |
+| (faults: kill during a member change) |  |  | 7 |  |
+| (faults: kill) | 22 |  | 29 |  |
+| (faults: loss of a site by cut) |  |  | 7 |  |
+| (faults: loss of a site by empty disk) |  |  | 4 |  |
+| (faults: loss of a site by kill) |  |  | 6 |  |
+| (faults: loss of a site by pause) |  |  | 6 |  |
+| (faults: lost backup location) | 2 |  | 1 |  |
+| (faults: old disks except the archive) | 4 |  | 3 |  |
+| (faults: old disks except the coordinators) | 5 |  | 6 |  |
+| (faults: old disks except the replicas) | 7 |  | 6 |  |
+| (faults: one-way cut during a member change) |  |  | 9 |  |
+| (faults: one-way cut) | 8 |  | 13 |  |
+| (faults: pause during a member change) |  |  | 9 |  |
+| (faults: pause) | 23 |  | 21 |  |
+| (faults: refusal expected) | 23 |  | 22 |  |
+| (faults: replacement of a lost member) |  |  | 11 |  |
+| (faults: replacement of a running member) |  |  | 10 |  |
+| (faults: restart during a member change) |  |  | 7 |  |
+| (faults: restart of a majority) | 14 |  | 15 |  |
+| (faults: restart of a site while another is lost) |  |  | 9 |  |
+| (faults: restart of the cluster) | 87 |  | 88 |  |
+| (faults: undetectable rollback) | 16 |  | 15 |  |
+| (faults: unmounted backup location) | 5 |  | 6 |  |
+
+## A record check of `cd44eb6`
 
 Not covered: capture and the `postgres` engine, upgrades, the fence of a skipped member, declared edge types and labels, and `restore --keep-later-writes`.
 
