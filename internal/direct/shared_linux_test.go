@@ -200,8 +200,11 @@ func TestInjectedPartitionHoldsSharedBytes(t *testing.T) {
 	setPartition()
 	require.NoError(t, <-arrived)
 	require.NoError(t, <-arrived)
-	requireTransfer(t, client, server, "healed")
-	require.NotZero(t, client.shared.Load().outbound.position)
+	// The injector counts the held byte as queued until shortly after its delivery, and writes use the socket until then.
+	for deadline := time.Now().Add(time.Minute); client.shared.Load().outbound.position == 0; {
+		require.True(t, time.Now().Before(deadline), "no write has used the shared memory")
+		requireTransfer(t, client, server, "healed")
+	}
 }
 
 func TestOnlyAdmittedCallsShareMemoryUpToTheLimit(t *testing.T) {
