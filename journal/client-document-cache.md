@@ -27,3 +27,12 @@ that fits. An epoch therefore gives up the bytes of a body that is received agai
 ## What the tests found
 
 The repetition sent an empty request, because the router clears a finished read's. Only the test with a lost response showed that.
+
+## Measurements
+
+`local` with 100,000 customers: 23,465 bytes a read over unary gRPC, which has no cache, and 2,076 with it. Of 120,000 reads, 1 and 0
+were repeated in two runs. Restoring 20 bodies costs the client 13 µs on a busy Zen 3; with a Go map instead of a prefetched table it was 16.
+With real vectors (30,000 documents, 5 s after a warm-up of 3) an answer had 4,887 bytes. The cost when nothing repeats was not measured.
+
+An independent tester (a model) compared 38,950 answers with those of a client without a cache, and found no difference. A cache of 100 KB
+or less, beside concurrent reads, repeats up to a third of them, and receives more than none would.

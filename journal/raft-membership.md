@@ -56,3 +56,8 @@ The whole-cluster scenarios of the first two show the missing wait, not the loss
 - Old disks on all voters of an old configuration, with old views, begin a Raft epoch of their own if they reach no other role at their start. They expose nothing, but their logs are then in conflict with the group's, and must be erased.
   Until such an outbox node hears another node, it answers its clients with `HISTORY_MISMATCH` if the archive is ahead of it, which ends a producer. The audit counts that as a violation of its rule for errors, so the scenario runs without it.
   Waiting for the other role without a timeout would avoid both, but would make every sole member depend on it before it opens its log.
+
+## A skip was forgotten by a repeated recovery
+
+After `skip-member`, a member could learn of a newer view and recover again, and then waited for the skipped member once more. The next
+incarnation now repeats the skip, through the same checks as the command. Passing it as `UnsafeSkipMembers` would have bypassed those.

@@ -302,3 +302,18 @@ for more than a quarter to half a second counts as overload, and its further rea
 
 One run of each commit on a busy Zen 5 with AVX2 only: 50,000 customers, and three consecutive steps of 7 s at 1,500 reads/s. The document hosts used 8.6, 3.4 and 2.2 cores at dc97962, and 13.4, 2.6 and 2.6 at a358601.
 So both are several times as expensive for the first seconds after a load, which is where the short runs above measured. That makes a regression of the steady state unlikely, but the full-size run is still to be done.
+
+## `6b54ae8` against `1f8b8a7`
+
+Three alternating runs on 32 virtual CPUs of an AMD EPYC; no violation. The machine's host withheld up to 7 cores, mostly from the
+release, so only its third run at 30,000 reads/s is a fair comparison of latency, and its runs at higher rates are invalid.
+
+| `local` | `1f8b8a7` | `6b54ae8` |
+|---|---|---|
+| 4M customers, 30,000 reads/s, 15 s: server cores | 11.7, 11.9, 11.3 | 9.4, 9.1, 9.8 |
+| p99, ms | 22.0, 8.6, 6.2 | 9.0, 6.3, 8.4 |
+| Steal, cores | 7.1, 1.0, 0.0 | 0.1, 0.1, 0.3 |
+| 200,000 customers, 60,000 reads/s, 6 s: p99, ms | 52, 37, 51 | 9.5, 7.4, 9.3 |
+| 90,000 reads/s: errors; p99, ms | 78,831, 40,119, 48,354 | None; 1,196, 126, 248 |
+
+The read costs a fifth less. Its p99 at the peak is no better, and may be about 2 ms worse; that was not examined.

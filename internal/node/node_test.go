@@ -173,8 +173,9 @@ func TestPartitionTimesCallsOutInsteadOfFailingThem(t *testing.T) {
 			t.Run(test.name+"/"+connectionName, func(t *testing.T) {
 				config := nodetest.NewConfig(t, cluster.Shape{})
 				config.FaultInjection = true
-				caller, _ := startServices(t, config, "gateway-0")
+				// A gateway without members asks a host for them, and a refused dial would delay the connection.
 				server, echo := startServices(t, config, "graph-0-0")
+				caller, _ := startServices(t, config, "gateway-0")
 				connection, err := caller.Dial("graph-0-0")
 				require.NoError(t, err)
 				if isEstablished {

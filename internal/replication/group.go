@@ -103,8 +103,10 @@ func (g *Group) run(ctx context.Context) error {
 	hostConfig := g.host.config
 	config := diskConfig{hostConfig.FS, hostConfig.FS.PathJoin(hostConfig.Directory, g.config.Name), hostConfig.Members.ListFounders(), g.config.SegmentBytes}
 	var readFailures readFailureCounter
+	var declaredLost memberSet
 	for skipped := hostConfig.UnsafeSkipMembers; ; skipped = nil {
-		err := g.runIncarnation(ctx, config, skipped)
+		var err error
+		declaredLost, err = g.runIncarnation(ctx, config, skipped, declaredLost)
 		_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
 		isCorrupt = isCorrupt || readFailures.recordError(err, time.Now(), func() bool { return isDiskWritable(config) })
 		switch {
@@ -125,10 +127,11 @@ func (g *Group) run(ctx context.Context) error {
 	}
 }
 
-func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped []string) error {
+// runIncarnation also returns the memberConfig.declaredLost of the next one.
+func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped []string, declaredLost memberSet) (memberSet, error) {
 	d, err := openDisk(config)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	// Everything that was acknowledged is already synced, so an error from Close loses nothing.
 	defer d.log.Close()
@@ -146,7 +149,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	applied := entryID{g.appliedTerm, g.appliedIndex.Load()}
 	g.mutex.Unlock()
 	current := &incarnation{disk: d, fail: fail, member: newMember(memberConfig{
-		id: g.host.id, incarnation: rand.Uint64() | 1, view: view, skipped: skippedIDs,
+		id: g.host.id, incarnation: rand.Uint64() | 1, view: view, skipped: skippedIDs, declaredLost: declaredLost,
 		isDamaged: d.isDamaged, damagedTerm: d.damagedTerm, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
 		defersCommitNotices: g.config.DefersCommitNotices, failsOverQuickly: g.host.config.FailsOverQuickly,
 		silenceTicks: defaultSilenceTicks, resumesFromMinority: g.config.ResumesFromMinority, usesReserve: g.config.UsesReserve, applied: applied,
@@ -162,7 +165,10 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	<-ctx.Done()
 	g.setIncarnation(nil)
 	workers.Wait()
-	return context.Cause(ctx)
+	if err := context.Cause(ctx); !errors.Is(err, errLogOutdated) {
+		return 0, err
+	}
+	return current.member.configuration.skipped, context.Cause(ctx)
 }
 
 func (g *Group) setIncarnation(current *incarnation) {

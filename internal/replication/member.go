@@ -46,6 +46,9 @@ type memberConfig struct {
 	incarnation uint64
 	// view is the newest committed view that the member knows.
 	view membership.View
+	// declaredLost are the members that an operator has skipped in a recovery that this incarnation repeats. It skips each
+	// once the operator could.
+	declaredLost memberSet
 	// skipped are the members that recovery does not wait for.
 	skipped   memberSet
 	isDamaged bool
@@ -204,6 +207,7 @@ func (m *member) tick() {
 	if isRetryDue {
 		m.requestIdentities()
 	}
+	m.repeatSkips()
 	if m.recovery != nil {
 		m.recovery.tick(m.contacts)
 		if isRetryDue && m.recovery.phase == phaseCollecting {

@@ -88,6 +88,15 @@ func (m *member) skipPeer(peer uint64) {
 	}
 }
 
+// repeatSkips applies declaredLost, with the checks of an operator's command.
+func (m *member) repeatSkips() {
+	for _, peer := range m.declaredLost.listIDs() {
+		if m.recovery != nil && m.canSkipPeer(peer) {
+			m.skipPeer(peer)
+		}
+	}
+}
+
 // answerReportRequest fences the requester's earlier incarnations, and reports everything that Raft
 // has processed, once that is durable.
 func (m *member) answerReportRequest(request message) {
