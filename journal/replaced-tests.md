@@ -84,3 +84,11 @@ The deleted tests of `pebble` were compared by their assertions.
 | The overload schedule, and `TestReplicaServesItsKeptDataOnceTheRightDisksAreBack` | Stricter: no tolerated timeouts, and no restart |
 | `TestSilentStreamIsReplaced` | The router's test now assumes the lost connection; `TestCallsReconnectAfterTheirConnectionGoesSilent` has a real one |
 | `TestIdleReplicasAreProbedInTurn`, `TestLocationIndexMatchesMap`, `TestExcessBatchesAreRefused`, the tests of compression, of layouts and of lost members | The new rate within 1 instead of 2; moved to `internal/hashindex`; otherwise the same assertions |
+
+## Three tests whose precondition was a race (not reviewed by anyone else)
+
+| Test | Cause | Change |
+|---|---|---|
+| `old-disk`, `shard-after-trim` | In about one run of five the replicas caught up from the outbox, correctly, instead of a backup. By reading: a listing can lower the confirmed trim generation until the first segment is deleted. Wrong guess: that the copy was ahead of the acknowledged generation | It waits for a second trim |
+| `TestInjectedPartitionHoldsSharedBytes` | Writes use the socket until the injector's queue is empty | It transfers until one uses the memory |
+| `TestPartitionTimesCallsOutInsteadOfFailingThem` | The gateway dialed the host before that listened | The host starts first |

@@ -162,15 +162,9 @@ func (e *execution) awaitOtherLeader(ctx context.Context, a arguments) error {
 	})
 }
 
-// awaitTrim waits until every outbox node has trimmed the newest generation that any has now. A copied disk can have
-// a generation that no producer has seen acknowledged yet.
+// awaitTrim waits until every outbox node has trimmed the generation that is acknowledged now.
 func (e *execution) awaitTrim(ctx context.Context, _ arguments) error {
 	acknowledged, _ := e.GetGenerations()
-	for _, spec := range matchNodes(e.ListNodes(), string(cluster.RoleOutbox)) {
-		if status, err := e.getMemberStatus(ctx, spec); err == nil {
-			acknowledged = max(acknowledged, status.outbox.GetHeadGeneration())
-		}
-	}
 	// Trimming takes two more backups of every shard.
 	deadline := e.GetElapsed() + 3*e.Config.Checkpoint.Interval
 	return forEachNode(matchNodes(e.ListNodes(), string(cluster.RoleOutbox)), func(spec *cluster.Node) error {

@@ -59,6 +59,8 @@ scenarios:
       - copy-disk shard
       - await-appends
       - await-trim
+      # Until the archive's first segments are deleted, a later listing of the backups can lower the trim generation again.
+      - await-trim
       - kill shard
       - restore-disk shard
       - start shard
