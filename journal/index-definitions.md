@@ -121,3 +121,9 @@ to 1 and back every 7 s: 12 activations, 79,521 checked reads, no violation. A p
 generation, fails the simulation's tests.
 
 **Not measured:** the p99 of reads and of visibility on a quiet machine while a definition is trained and built.
+
+## A second training at once
+
+Under the race detector, a test found another definition active a few seconds after the first. By reading: a definition was stamped
+with the published generation, but its sample has the hosts' newest rows. If publication lagged behind a load, every row then counted as
+new. It now takes the controller's applied generation if that is higher. The failure was not reproduced alone, so the cause is not proven.

@@ -59,6 +59,9 @@ func (s timedStep) describe() definition.PastStep {
 
 // stepInput is what one step is carried out on.
 type stepInput struct {
+	// appliedGeneration is that of this host. A sample has its rows, although they may not be published yet.
+	appliedGeneration uint64
+
 	key      definition.Key
 	schema   *genpinv1.Schema
 	manifest *genpinv1.IndexManifest
@@ -110,7 +113,7 @@ func (c *controller) runStep(ctx context.Context) (isBusy bool, _ error) {
 		// An initial load raises the floor with every generation.
 		return false, nil
 	}
-	input := stepInput{schema: shard.State.Control.GetSchema(), manifest: manifest}
+	input := stepInput{appliedGeneration: shard.State.Generation, schema: shard.State.Control.GetSchema(), manifest: manifest}
 	requirements := definition.ListRequirements(input.schema)
 	if shard.State.Control.GetOpenGeneration() == 0 || len(requirements)+manifest.SizeVT() == 0 {
 		c.setProgress(map[definition.Key]indexProgress{})
@@ -238,7 +241,7 @@ func (c *controller) stageDefinition(ctx context.Context, input stepInput, encod
 	chunks := slices.Collect(slices.Chunk(encoded, definition.GetChunkBytes(input.topology.shardCount)))
 	reference := &genpinv1.DefinitionReference{
 		Id: rand.Uint64() | 1, ChunkCount: uint32(len(chunks)),
-		RowCount: input.index.RowCount, TrainedGeneration: input.topology.publishedGeneration,
+		RowCount: input.index.RowCount, TrainedGeneration: max(input.topology.publishedGeneration, input.appliedGeneration),
 	}
 	manifest := definition.Announce(input.manifest, reference)
 	if err := c.session.appendRows(ctx, manifest); err != nil {
