@@ -12,3 +12,6 @@ After that fix, one run of 10 s at the profile's own 30,000 reads/s, with 1M cus
 **Tutorial.** `minishlab/potion-base-8M` would need the least code, but could not be downloaded in the test environment. The quantized ONNX form of
 all-MiniLM-L6-v2 has 23 MB and needs no PyTorch. The expected output has no scores, which can vary between processors; each best article leads by over 0.2.
 `tokenizers` 1.0 has no `Tokenizer.encode`, so the page bounds the versions.
+
+**With approximate search** (`1377c40`; one run on 32 quiet CPUs, 10 s a rate): 1M customers and 100,000 MiniLM vectors at a recall of 0.95 had no
+error and no violation. At 10,000 and 30,000 reads/s the p99 was 13.6 and 23.3 ms, on 9.2 and 14.9 cores; the recall was 0.995.
