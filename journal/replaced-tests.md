@@ -92,3 +92,18 @@ The deleted tests of `pebble` were compared by their assertions.
 | `old-disk`, `shard-after-trim` | In about one run of five the replicas caught up from the outbox, correctly, instead of a backup. By reading: a listing can lower the confirmed trim generation until the first segment is deleted. Wrong guess: that the copy was ahead of the acknowledged generation | It waits for a second trim |
 | `TestInjectedPartitionHoldsSharedBytes` | Writes use the socket until the injector's queue is empty | It transfers until one uses the memory |
 | `TestPartitionTimesCallsOutInsteadOfFailingThem` | The gateway dialed the host before that listened | The host starts first |
+
+## A test that assumed an order which a rollback does not keep
+
+`TestDiscardedCutsOfAnotherSetAreNotMerged` failed once in CI under the race detector: the value was "right", the discarded write, after "later" had been acknowledged.
+120 seeds did not repeat that. With the discarded write forced into set 1 and the later one into set 0, seed 22 of 48 did. Set 1 keeps its log, so after its restart
+a new cut covers the discarded write again. Set 0 takes appends as soon as a node of set 1 serves, which is a few milliseconds before that set's partitions report.
+
+| Option | Verdict |
+|---|---|
+| A node serves only once the cuts cover what its logs held at its start | It closes this window, but not the order between two partitions of set 1, which only the discarded cuts recorded. A span or a full history would keep restarted nodes unhealthy |
+| Set 1 drops what the head does not cover | Its entries are committed, and it cannot tell them from ones that await their first cut |
+| **State it in the fault model** | Chosen. It needs old disks on all of set 0, the coordinators, the stores and the backup location at once, which already loses acknowledged writes |
+
+The test now chooses the partition, and runs both cases. It still requires the old value while set 1 is cut off, and the later write at the end. It also requires the exact
+value after set 1's first new cut, in a later epoch, and a later write to each set.

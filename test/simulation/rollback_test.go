@@ -32,7 +32,11 @@ const (
 var nodesWithDisks = []string{"outbox", "coordinator", "feature", "graph", "document"}
 
 // rollbackTest keeps one value, the type of the graph node "value".
-type rollbackTest struct{ *simulation.Cluster }
+type rollbackTest struct {
+	*simulation.Cluster
+	// stream, if set, takes the appends. Otherwise they are one-off appends, to any partition.
+	stream string
+}
 
 // machineImages are copies of every disk and of the backup location, taken at one instant.
 type machineImages struct {
@@ -45,7 +49,7 @@ func runRollbackTest(t *testing.T, options simulation.Options, scenario func(rol
 	if options.Configure == nil {
 		options.Configure = func(config *cluster.Config) { config.LeaseTTL = 10 * time.Minute }
 	}
-	simulation.Run(t, options, func(c *simulation.Cluster) { scenario(rollbackTest{c}) })
+	simulation.Run(t, options, func(c *simulation.Cluster) { scenario(rollbackTest{Cluster: c}) })
 }
 
 func (r rollbackTest) copyImages() machineImages {
@@ -72,7 +76,28 @@ func (r rollbackTest) rollBackEverything(images machineImages) {
 
 func (r rollbackTest) appendValue(ctx context.Context, value string) (*genpinv1.AppendResponse, error) {
 	node := &genpinv1.PutNode{Id: "value", Type: value}
-	return r.Client.Append(ctx, &genpinv1.Event{Change: &genpinv1.Event_PutNode{PutNode: node}})
+	return r.appendEvent(ctx, &genpinv1.Event{Change: &genpinv1.Event_PutNode{PutNode: node}})
+}
+
+func (r rollbackTest) appendEvent(ctx context.Context, event *genpinv1.Event) (*genpinv1.AppendResponse, error) {
+	if r.stream == "" {
+		return r.Client.Append(ctx, event)
+	}
+	producer, err := r.Client.OpenProducer(ctx, r.stream)
+	if err != nil {
+		return nil, err
+	}
+	defer producer.Close()
+	return producer.Append(ctx, []*genpinv1.Event{event}, nil)
+}
+
+// selectPartition returns a copy of r that appends to partition.
+func (r rollbackTest) selectPartition(partition int) rollbackTest {
+	r.stream = "s"
+	for cluster.GetStreamPartition(r.stream, r.Config.Outbox.PartitionCount) != partition {
+		r.stream += "s"
+	}
+	return r
 }
 
 // writeValue returns the response of the first read that has value.
@@ -439,11 +464,18 @@ func TestLateUploadsOfDiscardedGenerationsAreIgnored(t *testing.T) {
 
 // A node of set 1 has followed the discarded cuts, and is cut off while set 0 begins its epoch.
 func TestDiscardedCutsOfAnotherSetAreNotMerged(t *testing.T) {
+	t.Parallel()
+	t.Run("write in set 0", func(t *testing.T) { testDiscardedCutsOfAnotherSet(t, 0, "old") })
+	// Set 1 keeps its log, so a new cut covers the write again.
+	t.Run("write in set 1", func(t *testing.T) { testDiscardedCutsOfAnotherSet(t, 1, "right") })
+}
+
+func testDiscardedCutsOfAnotherSet(t *testing.T, partition int, expectedValue string) {
 	shape := simulation.DefaultShape
 	shape.OutboxSetCount = 2
 	shape.PartitionCount = 2
 	runRollbackTest(t, simulation.Options{Shape: shape}, func(r rollbackTest) {
-		old, _, _ := r.writeTwoValues()
+		old, _, discarded := r.selectPartition(partition).writeTwoValues()
 		var firstSet, secondSet []string
 		for _, spec := range r.Config.ListOutboxNodes() {
 			if spec.Set == 0 {
@@ -473,7 +505,17 @@ func TestDiscardedCutsOfAnotherSetAreNotMerged(t *testing.T) {
 		r.WaitForOutput("status", "", "Restart it")
 		r.Kill(secondSet...)
 		r.Start(secondSet...)
-		r.writeValue("later")
+		// The cut of an append to set 1 covers all of that set's earlier entries.
+		marker := &genpinv1.Event{Change: &genpinv1.Event_PutNode{PutNode: &genpinv1.PutNode{Id: "marker", Type: "marker"}}}
+		var appended *genpinv1.AppendResponse
+		r.WaitUntil(simulation.RecoveryTimeout, func(ctx context.Context) (err error) {
+			appended, err = r.selectPartition(1).appendEvent(ctx, marker)
+			return err
+		})
+		response := r.requireValue(expectedValue, newValueRequest(appended.SessionToken, ""))
+		require.Greater(r.T, lineage.GetEpoch(response.Generation), lineage.GetEpoch(discarded.Generation))
+		r.selectPartition(0).writeValue("later")
+		r.selectPartition(1).writeValue("last")
 	})
 }
 
