@@ -997,8 +997,10 @@ type Cut struct {
 	Lineage []*v1.Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// An entry that has this field has no other, and is no cut. See OutboxService.RecordPublication.
 	RecordedPublication uint64 `protobuf:"varint,31,opt,name=recorded_publication,json=recordedPublication,proto3" json:"recorded_publication,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Absent until the sequencer first records it, which needs format version 4.
+	Erasure       *v1.ErasureSchedule `protobuf:"bytes,50,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -1190,6 +1192,13 @@ func (x *Cut) GetRecordedPublication() uint64 {
 		return x.RecordedPublication
 	}
 	return 0
+}
+
+func (x *Cut) GetErasure() *v1.ErasureSchedule {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
 }
 
 type PartitionSource struct {
@@ -1425,9 +1434,11 @@ type EntryHeader struct {
 	// The entry commits a staged transaction: it stands for the bodies of these entries, and their sizes count again.
 	CommittedParts []*StagedPart `protobuf:"bytes,8,rep,name=committed_parts,json=committedParts,proto3" json:"committed_parts,omitempty"`
 	// Set in the first entry of each live partition of a restored cluster.
-	Restored      *RestoredStreams `protobuf:"bytes,9,opt,name=restored,proto3" json:"restored,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Restored *RestoredStreams `protobuf:"bytes,9,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Marks the boundary of the erasure round that this generation began. Such an entry has no body and no stream.
+	ErasureGeneration uint64 `protobuf:"varint,50,opt,name=erasure_generation,json=erasureGeneration,proto3" json:"erasure_generation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *EntryHeader) Reset() {
@@ -1521,6 +1532,13 @@ func (x *EntryHeader) GetRestored() *RestoredStreams {
 		return x.Restored
 	}
 	return nil
+}
+
+func (x *EntryHeader) GetErasureGeneration() uint64 {
+	if x != nil {
+		return x.ErasureGeneration
+	}
+	return 0
 }
 
 type RestoredStreams struct {
@@ -1820,8 +1838,11 @@ type PartitionSnapshot struct {
 	StagedCommits   []*StagedCommit        `protobuf:"bytes,5,rep,name=staged_commits,json=stagedCommits,proto3" json:"staged_commits,omitempty"`
 	// A hash of the stream and request_id of each recent OpenStreamRequest that is no longer the last of its stream, oldest first.
 	SupersededOpens []uint64 `protobuf:"fixed64,6,rep,packed,name=superseded_opens,json=supersededOpens,proto3" json:"superseded_opens,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest EntryHeader.erasure_generation, and the offset of its first entry.
+	ErasureGeneration uint64 `protobuf:"varint,50,opt,name=erasure_generation,json=erasureGeneration,proto3" json:"erasure_generation,omitempty"`
+	ErasureOffset     uint64 `protobuf:"varint,51,opt,name=erasure_offset,json=erasureOffset,proto3" json:"erasure_offset,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionSnapshot) Reset() {
@@ -1894,6 +1915,20 @@ func (x *PartitionSnapshot) GetSupersededOpens() []uint64 {
 		return x.SupersededOpens
 	}
 	return nil
+}
+
+func (x *PartitionSnapshot) GetErasureGeneration() uint64 {
+	if x != nil {
+		return x.ErasureGeneration
+	}
+	return 0
+}
+
+func (x *PartitionSnapshot) GetErasureOffset() uint64 {
+	if x != nil {
+		return x.ErasureOffset
+	}
+	return 0
 }
 
 // StagedCommit keeps the log from being trimmed between the first part of a transaction and its commit.
@@ -2116,7 +2151,7 @@ var File_outbox_peer_proto protoreflect.FileDescriptor
 
 const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
-	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x1egoogle/protobuf/duration.proto\"\xa4\x01\n" +
+	"\x11outbox_peer.proto\x12\tgenpin.v1\x1a\x16genpin/v1/append.proto\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/erasure.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x1egoogle/protobuf/duration.proto\"\xa4\x01\n" +
 	"\x11ClaimEpochRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
@@ -2177,7 +2212,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
 	"headSchema\x123\n" +
 	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\x12*\n" +
-	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xee\a\n" +
+	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xa4\b\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2207,7 +2242,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\x15\x10\x16\"\x97\x01\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication\x124\n" +
+	"\aerasure\x182 \x01(\v2\x1a.genpin.v1.ErasureScheduleR\aerasureJ\x04\b\x15\x10\x16\"\x97\x01\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\x123\n" +
@@ -2223,7 +2259,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x05phase\x18\x05 \x01(\x0e2\x18.genpin.v1.BackfillPhaseR\x05phase\x12%\n" +
 	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\x12+\n" +
 	"\x11resume_generation\x18\a \x01(\x04R\x10resumeGeneration\x12,\n" +
-	"\x12adds_reverse_edges\x18\b \x01(\bR\x10addsReverseEdges\"\x86\x03\n" +
+	"\x12adds_reverse_edges\x18\b \x01(\bR\x10addsReverseEdges\"\xb5\x03\n" +
 	"\vEntryHeader\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1d\n" +
@@ -2235,7 +2271,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x0fsection_lengths\x18\x06 \x03(\rR\x0esectionLengths\x12\x17\n" +
 	"\ais_part\x18\a \x01(\bR\x06isPart\x12>\n" +
 	"\x0fcommitted_parts\x18\b \x03(\v2\x15.genpin.v1.StagedPartR\x0ecommittedParts\x126\n" +
-	"\brestored\x18\t \x01(\v2\x1a.genpin.v1.RestoredStreamsR\brestored\"Z\n" +
+	"\brestored\x18\t \x01(\v2\x1a.genpin.v1.RestoredStreamsR\brestored\x12-\n" +
+	"\x12erasure_generation\x182 \x01(\x04R\x11erasureGeneration\"Z\n" +
 	"\x0fRestoredStreams\x121\n" +
 	"\astreams\x18\x01 \x03(\v2\x17.genpin.v1.StreamRecordR\astreams\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"8\n" +
@@ -2263,7 +2300,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x12renewal_request_id\x18\x0e \x01(\x04R\x10renewalRequestId\x12?\n" +
 	"\x0emax_source_lag\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x10 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
-	"\x15is_write_set_declared\x18\x11 \x01(\bR\x12isWriteSetDeclared\"\xb4\x02\n" +
+	"\x15is_write_set_declared\x18\x11 \x01(\bR\x12isWriteSetDeclared\"\x8a\x03\n" +
 	"\x11PartitionSnapshot\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12*\n" +
@@ -2271,7 +2308,9 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\tpositions\x18\x03 \x03(\v2\x16.genpin.v1.LogPositionR\tpositions\x123\n" +
 	"\astreams\x18\x04 \x03(\v2\x19.genpin.v1.StreamSnapshotR\astreams\x12>\n" +
 	"\x0estaged_commits\x18\x05 \x03(\v2\x17.genpin.v1.StagedCommitR\rstagedCommits\x12)\n" +
-	"\x10superseded_opens\x18\x06 \x03(\x06R\x0fsupersededOpens\"_\n" +
+	"\x10superseded_opens\x18\x06 \x03(\x06R\x0fsupersededOpens\x12-\n" +
+	"\x12erasure_generation\x182 \x01(\x04R\x11erasureGeneration\x12%\n" +
+	"\x0eerasure_offset\x183 \x01(\x04R\rerasureOffset\"_\n" +
 	"\fStagedCommit\x12*\n" +
 	"\x11first_part_offset\x18\x01 \x01(\x04R\x0ffirstPartOffset\x12#\n" +
 	"\rcommit_offset\x18\x02 \x01(\x04R\fcommitOffset\"\xe8\x01\n" +
@@ -2353,9 +2392,10 @@ var file_outbox_peer_proto_goTypes = []any{
 	(*v1.Error)(nil),                // 34: genpin.v1.Error
 	(*v1.BackfillState)(nil),        // 35: genpin.v1.BackfillState
 	(*v1.CommitSpan)(nil),           // 36: genpin.v1.CommitSpan
-	(v1.BackfillPhase)(0),           // 37: genpin.v1.BackfillPhase
-	(*durationpb.Duration)(nil),     // 38: google.protobuf.Duration
-	(*v1.WriteSet)(nil),             // 39: genpin.v1.WriteSet
+	(*v1.ErasureSchedule)(nil),      // 37: genpin.v1.ErasureSchedule
+	(v1.BackfillPhase)(0),           // 38: genpin.v1.BackfillPhase
+	(*durationpb.Duration)(nil),     // 39: google.protobuf.Duration
+	(*v1.WriteSet)(nil),             // 40: genpin.v1.WriteSet
 }
 var file_outbox_peer_proto_depIdxs = []int32{
 	6,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
@@ -2377,48 +2417,49 @@ var file_outbox_peer_proto_depIdxs = []int32{
 	20, // 16: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
 	30, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
 	33, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
-	31, // 19: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	31, // 20: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
-	15, // 21: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	30, // 22: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	37, // 23: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	25, // 24: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	24, // 25: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	23, // 26: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	25, // 27: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	37, // 28: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	38, // 29: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
-	39, // 30: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
-	15, // 31: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	28, // 32: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	27, // 33: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	25, // 34: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	24, // 35: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	18, // 36: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	32, // 37: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	35, // 38: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	33, // 39: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
-	11, // 40: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	12, // 41: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
-	16, // 42: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	9,  // 43: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	7,  // 44: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	4,  // 45: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	0,  // 46: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
-	2,  // 47: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	17, // 48: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	13, // 49: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
-	17, // 50: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	10, // 51: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	8,  // 52: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	5,  // 53: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	1,  // 54: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
-	3,  // 55: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	48, // [48:56] is the sub-list for method output_type
-	40, // [40:48] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	37, // 19: genpin.v1.Cut.erasure:type_name -> genpin.v1.ErasureSchedule
+	31, // 20: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	31, // 21: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
+	15, // 22: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	30, // 23: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	38, // 24: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	25, // 25: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	24, // 26: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	23, // 27: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	25, // 28: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	38, // 29: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	39, // 30: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
+	40, // 31: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
+	15, // 32: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	28, // 33: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	27, // 34: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	25, // 35: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	24, // 36: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	18, // 37: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	32, // 38: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	35, // 39: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	33, // 40: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
+	11, // 41: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	12, // 42: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
+	16, // 43: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	9,  // 44: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	7,  // 45: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	4,  // 46: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	0,  // 47: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
+	2,  // 48: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	17, // 49: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	13, // 50: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
+	17, // 51: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	10, // 52: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	8,  // 53: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	5,  // 54: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	1,  // 55: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
+	3,  // 56: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	49, // [49:57] is the sub-list for method output_type
+	41, // [41:49] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_outbox_peer_proto_init() }

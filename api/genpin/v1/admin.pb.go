@@ -76,8 +76,10 @@ type ClusterStatus struct {
 	// One element for the coordinators, and one for each outbox set.
 	Redundancy []*Redundancy `protobuf:"bytes,5,rep,name=redundancy,proto3" json:"redundancy,omitempty"`
 	// By name. Empty in a cluster without sites.
-	Sites         []*SiteStatus  `protobuf:"bytes,6,rep,name=sites,proto3" json:"sites,omitempty"`
-	Indexes       []*IndexStatus `protobuf:"bytes,12,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	Sites   []*SiteStatus  `protobuf:"bytes,6,rep,name=sites,proto3" json:"sites,omitempty"`
+	Indexes []*IndexStatus `protobuf:"bytes,12,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	// Absent if no outbox node answers, and before format version 4.
+	Erasure       *ErasureStatus `protobuf:"bytes,50,opt,name=erasure,proto3" json:"erasure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +159,13 @@ func (x *ClusterStatus) GetSites() []*SiteStatus {
 func (x *ClusterStatus) GetIndexes() []*IndexStatus {
 	if x != nil {
 		return x.Indexes
+	}
+	return nil
+}
+
+func (x *ClusterStatus) GetErasure() *ErasureStatus {
+	if x != nil {
+		return x.Erasure
 	}
 	return nil
 }
@@ -310,9 +319,9 @@ var File_genpin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x15genpin/v1/index.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"J\n" +
+	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x17genpin/v1/erasure.proto\x1a\x15genpin/v1/index.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"J\n" +
 	"\x10GetStatusRequest\x126\n" +
-	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xe4\x03\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\x98\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12@\n" +
@@ -323,7 +332,8 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"redundancy\x18\x05 \x03(\v2\x15.genpin.v1.RedundancyR\n" +
 	"redundancy\x12+\n" +
 	"\x05sites\x18\x06 \x03(\v2\x15.genpin.v1.SiteStatusR\x05sites\x120\n" +
-	"\aindexes\x18\f \x03(\v2\x16.genpin.v1.IndexStatusR\aindexes\x1aC\n" +
+	"\aindexes\x18\f \x03(\v2\x16.genpin.v1.IndexStatusR\aindexes\x122\n" +
+	"\aerasure\x182 \x01(\v2\x18.genpin.v1.ErasureStatusR\aerasure\x1aC\n" +
 	"\x15UnreachableNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa6\x01\n" +
@@ -369,13 +379,14 @@ var file_genpin_v1_admin_proto_goTypes = []any{
 	(*CoordinatorStatus)(nil),     // 5: genpin.v1.CoordinatorStatus
 	(*OutboxStatus)(nil),          // 6: genpin.v1.OutboxStatus
 	(*IndexStatus)(nil),           // 7: genpin.v1.IndexStatus
-	(*SiteProgress)(nil),          // 8: genpin.v1.SiteProgress
-	(*Schema)(nil),                // 9: genpin.v1.Schema
-	(*DropFromSchemaRequest)(nil), // 10: genpin.v1.DropFromSchemaRequest
-	(*OpenClusterRequest)(nil),    // 11: genpin.v1.OpenClusterRequest
-	(*MoveShardsRequest)(nil),     // 12: genpin.v1.MoveShardsRequest
-	(*OpenClusterResponse)(nil),   // 13: genpin.v1.OpenClusterResponse
-	(*MoveShardsResponse)(nil),    // 14: genpin.v1.MoveShardsResponse
+	(*ErasureStatus)(nil),         // 8: genpin.v1.ErasureStatus
+	(*SiteProgress)(nil),          // 9: genpin.v1.SiteProgress
+	(*Schema)(nil),                // 10: genpin.v1.Schema
+	(*DropFromSchemaRequest)(nil), // 11: genpin.v1.DropFromSchemaRequest
+	(*OpenClusterRequest)(nil),    // 12: genpin.v1.OpenClusterRequest
+	(*MoveShardsRequest)(nil),     // 13: genpin.v1.MoveShardsRequest
+	(*OpenClusterResponse)(nil),   // 14: genpin.v1.OpenClusterResponse
+	(*MoveShardsResponse)(nil),    // 15: genpin.v1.MoveShardsResponse
 }
 var file_genpin_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
@@ -384,22 +395,23 @@ var file_genpin_v1_admin_proto_depIdxs = []int32{
 	3,  // 3: genpin.v1.ClusterStatus.redundancy:type_name -> genpin.v1.Redundancy
 	2,  // 4: genpin.v1.ClusterStatus.sites:type_name -> genpin.v1.SiteStatus
 	7,  // 5: genpin.v1.ClusterStatus.indexes:type_name -> genpin.v1.IndexStatus
-	8,  // 6: genpin.v1.SiteStatus.progress:type_name -> genpin.v1.SiteProgress
-	9,  // 7: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
-	10, // 8: genpin.v1.AdminService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
-	11, // 9: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	0,  // 10: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
-	12, // 11: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
-	9,  // 12: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
-	9,  // 13: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
-	13, // 14: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	1,  // 15: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
-	14, // 16: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	8,  // 6: genpin.v1.ClusterStatus.erasure:type_name -> genpin.v1.ErasureStatus
+	9,  // 7: genpin.v1.SiteStatus.progress:type_name -> genpin.v1.SiteProgress
+	10, // 8: genpin.v1.AdminService.ExtendSchema:input_type -> genpin.v1.Schema
+	11, // 9: genpin.v1.AdminService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
+	12, // 10: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	0,  // 11: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
+	13, // 12: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
+	10, // 13: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
+	10, // 14: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
+	14, // 15: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	1,  // 16: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
+	15, // 17: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	13, // [13:18] is the sub-list for method output_type
+	8,  // [8:13] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_admin_proto_init() }
@@ -409,6 +421,7 @@ func file_genpin_v1_admin_proto_init() {
 	}
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_coordinator_proto_init()
+	file_genpin_v1_erasure_proto_init()
 	file_genpin_v1_index_proto_init()
 	file_genpin_v1_outbox_proto_init()
 	file_genpin_v1_placement_proto_init()

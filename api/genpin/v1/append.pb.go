@@ -445,6 +445,7 @@ type Event struct {
 	//	*Event_PutVector
 	//	*Event_DeleteVector
 	//	*Event_PutDocumentWithProperties
+	//	*Event_EraseEntity
 	Change        isEvent_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -631,6 +632,15 @@ func (x *Event) GetPutDocumentWithProperties() *PutDocument {
 	return nil
 }
 
+func (x *Event) GetEraseEntity() *EraseEntity {
+	if x != nil {
+		if x, ok := x.Change.(*Event_EraseEntity); ok {
+			return x.EraseEntity
+		}
+	}
+	return nil
+}
+
 type isEvent_Change interface {
 	isEvent_Change()
 }
@@ -701,6 +711,10 @@ type Event_PutDocumentWithProperties struct {
 	PutDocumentWithProperties *PutDocument `protobuf:"bytes,16,opt,name=put_document_with_properties,json=putDocumentWithProperties,proto3,oneof"`
 }
 
+type Event_EraseEntity struct {
+	EraseEntity *EraseEntity `protobuf:"bytes,17,opt,name=erase_entity,json=eraseEntity,proto3,oneof"`
+}
+
 func (*Event_PutFeatures) isEvent_Change() {}
 
 func (*Event_DeleteFeatures) isEvent_Change() {}
@@ -733,6 +747,99 @@ func (*Event_DeleteVector) isEvent_Change() {}
 
 func (*Event_PutDocumentWithProperties) isEvent_Change() {}
 
+func (*Event_EraseEntity) isEvent_Change() {}
+
+// EraseEntity deletes an entity's features, its node, the edges from and to it, the unique keys that name it, and its own
+// documents with their vectors, also where those are marked invalid. An open backfill skips them from then on.
+// A backfill chunk cannot have this event.
+type EraseEntity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseEntity) Reset() {
+	*x = EraseEntity{}
+	mi := &file_genpin_v1_append_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseEntity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseEntity) ProtoMessage() {}
+
+func (x *EraseEntity) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseEntity.ProtoReflect.Descriptor instead.
+func (*EraseEntity) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EraseEntity) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type EraseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EntityIds     []string               `protobuf:"bytes,1,rep,name=entity_ids,json=entityIds,proto3" json:"entity_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EraseRequest) Reset() {
+	*x = EraseRequest{}
+	mi := &file_genpin_v1_append_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EraseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EraseRequest) ProtoMessage() {}
+
+func (x *EraseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EraseRequest.ProtoReflect.Descriptor instead.
+func (*EraseRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *EraseRequest) GetEntityIds() []string {
+	if x != nil {
+		return x.EntityIds
+	}
+	return nil
+}
+
 // PutFeatures replaces one group of one entity.
 type PutFeatures struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -748,7 +855,7 @@ type PutFeatures struct {
 
 func (x *PutFeatures) Reset() {
 	*x = PutFeatures{}
-	mi := &file_genpin_v1_append_proto_msgTypes[5]
+	mi := &file_genpin_v1_append_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +867,7 @@ func (x *PutFeatures) String() string {
 func (*PutFeatures) ProtoMessage() {}
 
 func (x *PutFeatures) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[5]
+	mi := &file_genpin_v1_append_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +880,7 @@ func (x *PutFeatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutFeatures.ProtoReflect.Descriptor instead.
 func (*PutFeatures) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutFeatures) GetEntityId() string {
@@ -814,7 +921,7 @@ type DeleteFeatures struct {
 
 func (x *DeleteFeatures) Reset() {
 	*x = DeleteFeatures{}
-	mi := &file_genpin_v1_append_proto_msgTypes[6]
+	mi := &file_genpin_v1_append_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +933,7 @@ func (x *DeleteFeatures) String() string {
 func (*DeleteFeatures) ProtoMessage() {}
 
 func (x *DeleteFeatures) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[6]
+	mi := &file_genpin_v1_append_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +946,7 @@ func (x *DeleteFeatures) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteFeatures.ProtoReflect.Descriptor instead.
 func (*DeleteFeatures) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DeleteFeatures) GetEntityId() string {
@@ -868,7 +975,7 @@ type PutNode struct {
 
 func (x *PutNode) Reset() {
 	*x = PutNode{}
-	mi := &file_genpin_v1_append_proto_msgTypes[7]
+	mi := &file_genpin_v1_append_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +987,7 @@ func (x *PutNode) String() string {
 func (*PutNode) ProtoMessage() {}
 
 func (x *PutNode) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[7]
+	mi := &file_genpin_v1_append_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +1000,7 @@ func (x *PutNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutNode.ProtoReflect.Descriptor instead.
 func (*PutNode) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutNode) GetId() string {
@@ -927,7 +1034,7 @@ type DeleteNode struct {
 
 func (x *DeleteNode) Reset() {
 	*x = DeleteNode{}
-	mi := &file_genpin_v1_append_proto_msgTypes[8]
+	mi := &file_genpin_v1_append_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1046,7 @@ func (x *DeleteNode) String() string {
 func (*DeleteNode) ProtoMessage() {}
 
 func (x *DeleteNode) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[8]
+	mi := &file_genpin_v1_append_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1059,7 @@ func (x *DeleteNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteNode.ProtoReflect.Descriptor instead.
 func (*DeleteNode) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DeleteNode) GetId() string {
@@ -974,7 +1081,7 @@ type PutEdge struct {
 
 func (x *PutEdge) Reset() {
 	*x = PutEdge{}
-	mi := &file_genpin_v1_append_proto_msgTypes[9]
+	mi := &file_genpin_v1_append_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -986,7 +1093,7 @@ func (x *PutEdge) String() string {
 func (*PutEdge) ProtoMessage() {}
 
 func (x *PutEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[9]
+	mi := &file_genpin_v1_append_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -999,7 +1106,7 @@ func (x *PutEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutEdge.ProtoReflect.Descriptor instead.
 func (*PutEdge) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutEdge) GetSourceId() string {
@@ -1041,7 +1148,7 @@ type DeleteEdge struct {
 
 func (x *DeleteEdge) Reset() {
 	*x = DeleteEdge{}
-	mi := &file_genpin_v1_append_proto_msgTypes[10]
+	mi := &file_genpin_v1_append_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1160,7 @@ func (x *DeleteEdge) String() string {
 func (*DeleteEdge) ProtoMessage() {}
 
 func (x *DeleteEdge) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[10]
+	mi := &file_genpin_v1_append_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1173,7 @@ func (x *DeleteEdge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteEdge.ProtoReflect.Descriptor instead.
 func (*DeleteEdge) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteEdge) GetSourceId() string {
@@ -1103,7 +1210,7 @@ type PutKey struct {
 
 func (x *PutKey) Reset() {
 	*x = PutKey{}
-	mi := &file_genpin_v1_append_proto_msgTypes[11]
+	mi := &file_genpin_v1_append_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1222,7 @@ func (x *PutKey) String() string {
 func (*PutKey) ProtoMessage() {}
 
 func (x *PutKey) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[11]
+	mi := &file_genpin_v1_append_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1235,7 @@ func (x *PutKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutKey.ProtoReflect.Descriptor instead.
 func (*PutKey) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutKey) GetName() string {
@@ -1163,7 +1270,7 @@ type DeleteKey struct {
 
 func (x *DeleteKey) Reset() {
 	*x = DeleteKey{}
-	mi := &file_genpin_v1_append_proto_msgTypes[12]
+	mi := &file_genpin_v1_append_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1282,7 @@ func (x *DeleteKey) String() string {
 func (*DeleteKey) ProtoMessage() {}
 
 func (x *DeleteKey) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[12]
+	mi := &file_genpin_v1_append_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1295,7 @@ func (x *DeleteKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteKey.ProtoReflect.Descriptor instead.
 func (*DeleteKey) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteKey) GetName() string {
@@ -1221,7 +1328,7 @@ type PutDocument struct {
 
 func (x *PutDocument) Reset() {
 	*x = PutDocument{}
-	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1340,7 @@ func (x *PutDocument) String() string {
 func (*PutDocument) ProtoMessage() {}
 
 func (x *PutDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[13]
+	mi := &file_genpin_v1_append_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1353,7 @@ func (x *PutDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutDocument.ProtoReflect.Descriptor instead.
 func (*PutDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PutDocument) GetId() string {
@@ -1294,7 +1401,7 @@ type RetractDocument struct {
 
 func (x *RetractDocument) Reset() {
 	*x = RetractDocument{}
-	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1413,7 @@ func (x *RetractDocument) String() string {
 func (*RetractDocument) ProtoMessage() {}
 
 func (x *RetractDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[14]
+	mi := &file_genpin_v1_append_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1426,7 @@ func (x *RetractDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractDocument.ProtoReflect.Descriptor instead.
 func (*RetractDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetractDocument) GetId() string {
@@ -1341,7 +1448,7 @@ type PutOwnDocument struct {
 
 func (x *PutOwnDocument) Reset() {
 	*x = PutOwnDocument{}
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1460,7 @@ func (x *PutOwnDocument) String() string {
 func (*PutOwnDocument) ProtoMessage() {}
 
 func (x *PutOwnDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[15]
+	mi := &file_genpin_v1_append_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1473,7 @@ func (x *PutOwnDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutOwnDocument.ProtoReflect.Descriptor instead.
 func (*PutOwnDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutOwnDocument) GetOwnerId() string {
@@ -1393,7 +1500,7 @@ type RetractOwnDocument struct {
 
 func (x *RetractOwnDocument) Reset() {
 	*x = RetractOwnDocument{}
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1512,7 @@ func (x *RetractOwnDocument) String() string {
 func (*RetractOwnDocument) ProtoMessage() {}
 
 func (x *RetractOwnDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[16]
+	mi := &file_genpin_v1_append_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1525,7 @@ func (x *RetractOwnDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetractOwnDocument.ProtoReflect.Descriptor instead.
 func (*RetractOwnDocument) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RetractOwnDocument) GetOwnerId() string {
@@ -1455,7 +1562,7 @@ type PutVector struct {
 
 func (x *PutVector) Reset() {
 	*x = PutVector{}
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1467,7 +1574,7 @@ func (x *PutVector) String() string {
 func (*PutVector) ProtoMessage() {}
 
 func (x *PutVector) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[17]
+	mi := &file_genpin_v1_append_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1480,7 +1587,7 @@ func (x *PutVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutVector.ProtoReflect.Descriptor instead.
 func (*PutVector) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutVector) GetId() string {
@@ -1564,7 +1671,7 @@ type DeleteVector struct {
 
 func (x *DeleteVector) Reset() {
 	*x = DeleteVector{}
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1683,7 @@ func (x *DeleteVector) String() string {
 func (*DeleteVector) ProtoMessage() {}
 
 func (x *DeleteVector) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[18]
+	mi := &file_genpin_v1_append_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1696,7 @@ func (x *DeleteVector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteVector.ProtoReflect.Descriptor instead.
 func (*DeleteVector) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteVector) GetId() string {
@@ -1631,7 +1738,7 @@ type MarkInvalid struct {
 
 func (x *MarkInvalid) Reset() {
 	*x = MarkInvalid{}
-	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1750,7 @@ func (x *MarkInvalid) String() string {
 func (*MarkInvalid) ProtoMessage() {}
 
 func (x *MarkInvalid) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[19]
+	mi := &file_genpin_v1_append_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1763,7 @@ func (x *MarkInvalid) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkInvalid.ProtoReflect.Descriptor instead.
 func (*MarkInvalid) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *MarkInvalid) GetStore() Store {
@@ -1726,7 +1833,7 @@ type OpenStreamRequest struct {
 
 func (x *OpenStreamRequest) Reset() {
 	*x = OpenStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1845,7 @@ func (x *OpenStreamRequest) String() string {
 func (*OpenStreamRequest) ProtoMessage() {}
 
 func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[20]
+	mi := &file_genpin_v1_append_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1858,7 @@ func (x *OpenStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenStreamRequest.ProtoReflect.Descriptor instead.
 func (*OpenStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{20}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpenStreamRequest) GetStream() string {
@@ -1829,7 +1936,7 @@ type DeleteStreamRequest struct {
 
 func (x *DeleteStreamRequest) Reset() {
 	*x = DeleteStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[21]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1948,7 @@ func (x *DeleteStreamRequest) String() string {
 func (*DeleteStreamRequest) ProtoMessage() {}
 
 func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[21]
+	mi := &file_genpin_v1_append_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1961,7 @@ func (x *DeleteStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStreamRequest.ProtoReflect.Descriptor instead.
 func (*DeleteStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{21}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *DeleteStreamRequest) GetStream() string {
@@ -1879,7 +1986,7 @@ type DeleteStreamResponse struct {
 
 func (x *DeleteStreamResponse) Reset() {
 	*x = DeleteStreamResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[22]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1998,7 @@ func (x *DeleteStreamResponse) String() string {
 func (*DeleteStreamResponse) ProtoMessage() {}
 
 func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[22]
+	mi := &file_genpin_v1_append_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +2011,7 @@ func (x *DeleteStreamResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteStreamResponse.ProtoReflect.Descriptor instead.
 func (*DeleteStreamResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{22}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
 }
 
 type CreateSourceMarkerRequest struct {
@@ -1915,7 +2022,7 @@ type CreateSourceMarkerRequest struct {
 
 func (x *CreateSourceMarkerRequest) Reset() {
 	*x = CreateSourceMarkerRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[23]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1927,7 +2034,7 @@ func (x *CreateSourceMarkerRequest) String() string {
 func (*CreateSourceMarkerRequest) ProtoMessage() {}
 
 func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[23]
+	mi := &file_genpin_v1_append_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2047,7 @@ func (x *CreateSourceMarkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSourceMarkerRequest.ProtoReflect.Descriptor instead.
 func (*CreateSourceMarkerRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{23}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
 }
 
 type CreateSourceMarkerResponse struct {
@@ -1955,7 +2062,7 @@ type CreateSourceMarkerResponse struct {
 
 func (x *CreateSourceMarkerResponse) Reset() {
 	*x = CreateSourceMarkerResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[24]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2074,7 @@ func (x *CreateSourceMarkerResponse) String() string {
 func (*CreateSourceMarkerResponse) ProtoMessage() {}
 
 func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[24]
+	mi := &file_genpin_v1_append_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2087,7 @@ func (x *CreateSourceMarkerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateSourceMarkerResponse.ProtoReflect.Descriptor instead.
 func (*CreateSourceMarkerResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{24}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateSourceMarkerResponse) GetMarker() uint64 {
@@ -2011,7 +2118,7 @@ type ListItemsRequest struct {
 
 func (x *ListItemsRequest) Reset() {
 	*x = ListItemsRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[25]
+	mi := &file_genpin_v1_append_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2023,7 +2130,7 @@ func (x *ListItemsRequest) String() string {
 func (*ListItemsRequest) ProtoMessage() {}
 
 func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[25]
+	mi := &file_genpin_v1_append_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2036,7 +2143,7 @@ func (x *ListItemsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsRequest.ProtoReflect.Descriptor instead.
 func (*ListItemsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{25}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListItemsRequest) GetStore() Store {
@@ -2081,7 +2188,7 @@ type ListItemsResponse struct {
 
 func (x *ListItemsResponse) Reset() {
 	*x = ListItemsResponse{}
-	mi := &file_genpin_v1_append_proto_msgTypes[26]
+	mi := &file_genpin_v1_append_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2200,7 @@ func (x *ListItemsResponse) String() string {
 func (*ListItemsResponse) ProtoMessage() {}
 
 func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[26]
+	mi := &file_genpin_v1_append_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2213,7 @@ func (x *ListItemsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListItemsResponse.ProtoReflect.Descriptor instead.
 func (*ListItemsResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{26}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListItemsResponse) GetItems() []*Item {
@@ -2152,7 +2259,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_genpin_v1_append_proto_msgTypes[27]
+	mi := &file_genpin_v1_append_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2271,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[27]
+	mi := &file_genpin_v1_append_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2284,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{27}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Item) GetId() string {
@@ -2252,7 +2359,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[28]
+	mi := &file_genpin_v1_append_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2371,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[28]
+	mi := &file_genpin_v1_append_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2384,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{28}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStreamRequest) GetStream() string {
@@ -2317,7 +2424,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[29]
+	mi := &file_genpin_v1_append_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2329,7 +2436,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[29]
+	mi := &file_genpin_v1_append_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2342,7 +2449,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{29}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StreamState) GetStream() string {
@@ -2470,7 +2577,7 @@ type BeginBackfillRequest struct {
 
 func (x *BeginBackfillRequest) Reset() {
 	*x = BeginBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[30]
+	mi := &file_genpin_v1_append_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2482,7 +2589,7 @@ func (x *BeginBackfillRequest) String() string {
 func (*BeginBackfillRequest) ProtoMessage() {}
 
 func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[30]
+	mi := &file_genpin_v1_append_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2495,7 +2602,7 @@ func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackfillRequest.ProtoReflect.Descriptor instead.
 func (*BeginBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{30}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BeginBackfillRequest) GetStore() Store {
@@ -2541,7 +2648,7 @@ type BackfillChunk struct {
 
 func (x *BackfillChunk) Reset() {
 	*x = BackfillChunk{}
-	mi := &file_genpin_v1_append_proto_msgTypes[31]
+	mi := &file_genpin_v1_append_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2660,7 @@ func (x *BackfillChunk) String() string {
 func (*BackfillChunk) ProtoMessage() {}
 
 func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[31]
+	mi := &file_genpin_v1_append_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2673,7 @@ func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillChunk.ProtoReflect.Descriptor instead.
 func (*BackfillChunk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{31}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BackfillChunk) GetStore() Store {
@@ -2639,7 +2746,7 @@ type EndBackfillRequest struct {
 
 func (x *EndBackfillRequest) Reset() {
 	*x = EndBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[32]
+	mi := &file_genpin_v1_append_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2758,7 @@ func (x *EndBackfillRequest) String() string {
 func (*EndBackfillRequest) ProtoMessage() {}
 
 func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[32]
+	mi := &file_genpin_v1_append_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2771,7 @@ func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndBackfillRequest.ProtoReflect.Descriptor instead.
 func (*EndBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{32}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *EndBackfillRequest) GetStore() Store {
@@ -2718,7 +2825,7 @@ type BackfillState struct {
 
 func (x *BackfillState) Reset() {
 	*x = BackfillState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[33]
+	mi := &file_genpin_v1_append_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2837,7 @@ func (x *BackfillState) String() string {
 func (*BackfillState) ProtoMessage() {}
 
 func (x *BackfillState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[33]
+	mi := &file_genpin_v1_append_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2850,7 @@ func (x *BackfillState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillState.ProtoReflect.Descriptor instead.
 func (*BackfillState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{33}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackfillState) GetStore() Store {
@@ -2857,7 +2964,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0eis_upper_bound\x18\x06 \x01(\bR\fisUpperBound\x12%\n" +
 	"\x0eleader_address\x18\a \x01(\tR\rleaderAddress\"7\n" +
 	"\vTransaction\x12(\n" +
-	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\xfe\a\n" +
+	"\x06events\x18\x01 \x03(\v2\x10.genpin.v1.EventR\x06events\"\xbb\b\n" +
 	"\x05Event\x12;\n" +
 	"\fput_features\x18\x01 \x01(\v2\x16.genpin.v1.PutFeaturesH\x00R\vputFeatures\x12D\n" +
 	"\x0fdelete_features\x18\x02 \x01(\v2\x19.genpin.v1.DeleteFeaturesH\x00R\x0edeleteFeatures\x12/\n" +
@@ -2879,8 +2986,14 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\n" +
 	"put_vector\x18\x0e \x01(\v2\x14.genpin.v1.PutVectorH\x00R\tputVector\x12>\n" +
 	"\rdelete_vector\x18\x0f \x01(\v2\x17.genpin.v1.DeleteVectorH\x00R\fdeleteVector\x12Y\n" +
-	"\x1cput_document_with_properties\x18\x10 \x01(\v2\x16.genpin.v1.PutDocumentH\x00R\x19putDocumentWithPropertiesB\b\n" +
-	"\x06change\"\x90\x01\n" +
+	"\x1cput_document_with_properties\x18\x10 \x01(\v2\x16.genpin.v1.PutDocumentH\x00R\x19putDocumentWithProperties\x12;\n" +
+	"\ferase_entity\x18\x11 \x01(\v2\x16.genpin.v1.EraseEntityH\x00R\veraseEntityB\b\n" +
+	"\x06change\"\x1d\n" +
+	"\vEraseEntity\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"-\n" +
+	"\fEraseRequest\x12\x1d\n" +
+	"\n" +
+	"entity_ids\x18\x01 \x03(\tR\tentityIds\"\x90\x01\n" +
 	"\vPutFeatures\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12/\n" +
@@ -3056,10 +3169,11 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x13BACKFILL_PHASE_OPEN\x10\x01\x12\x1b\n" +
 	"\x17BACKFILL_PHASE_FINISHED\x10\x02\x12\x1c\n" +
 	"\x18BACKFILL_PHASE_CANCELLED\x10\x03\x12\x1a\n" +
-	"\x16BACKFILL_PHASE_EXPIRED\x10\x042\xb7\x06\n" +
+	"\x16BACKFILL_PHASE_EXPIRED\x10\x042\xf4\x06\n" +
 	"\rAppendService\x12=\n" +
 	"\x06Append\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse\x12H\n" +
-	"\rStreamAppends\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse(\x010\x01\x12B\n" +
+	"\rStreamAppends\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse(\x010\x01\x12;\n" +
+	"\x05Erase\x12\x17.genpin.v1.EraseRequest\x1a\x19.genpin.v1.AppendResponse\x12B\n" +
 	"\n" +
 	"OpenStream\x12\x1c.genpin.v1.OpenStreamRequest\x1a\x16.genpin.v1.StreamState\x12@\n" +
 	"\tGetStream\x12\x1b.genpin.v1.GetStreamRequest\x1a\x16.genpin.v1.StreamState\x12O\n" +
@@ -3084,7 +3198,7 @@ func file_genpin_v1_append_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_append_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_genpin_v1_append_proto_goTypes = []any{
 	(BackfillPhase)(0),                 // 0: genpin.v1.BackfillPhase
 	(*AppendRequest)(nil),              // 1: genpin.v1.AppendRequest
@@ -3092,110 +3206,115 @@ var file_genpin_v1_append_proto_goTypes = []any{
 	(*AppendResponse)(nil),             // 3: genpin.v1.AppendResponse
 	(*Transaction)(nil),                // 4: genpin.v1.Transaction
 	(*Event)(nil),                      // 5: genpin.v1.Event
-	(*PutFeatures)(nil),                // 6: genpin.v1.PutFeatures
-	(*DeleteFeatures)(nil),             // 7: genpin.v1.DeleteFeatures
-	(*PutNode)(nil),                    // 8: genpin.v1.PutNode
-	(*DeleteNode)(nil),                 // 9: genpin.v1.DeleteNode
-	(*PutEdge)(nil),                    // 10: genpin.v1.PutEdge
-	(*DeleteEdge)(nil),                 // 11: genpin.v1.DeleteEdge
-	(*PutKey)(nil),                     // 12: genpin.v1.PutKey
-	(*DeleteKey)(nil),                  // 13: genpin.v1.DeleteKey
-	(*PutDocument)(nil),                // 14: genpin.v1.PutDocument
-	(*RetractDocument)(nil),            // 15: genpin.v1.RetractDocument
-	(*PutOwnDocument)(nil),             // 16: genpin.v1.PutOwnDocument
-	(*RetractOwnDocument)(nil),         // 17: genpin.v1.RetractOwnDocument
-	(*PutVector)(nil),                  // 18: genpin.v1.PutVector
-	(*DeleteVector)(nil),               // 19: genpin.v1.DeleteVector
-	(*MarkInvalid)(nil),                // 20: genpin.v1.MarkInvalid
-	(*OpenStreamRequest)(nil),          // 21: genpin.v1.OpenStreamRequest
-	(*DeleteStreamRequest)(nil),        // 22: genpin.v1.DeleteStreamRequest
-	(*DeleteStreamResponse)(nil),       // 23: genpin.v1.DeleteStreamResponse
-	(*CreateSourceMarkerRequest)(nil),  // 24: genpin.v1.CreateSourceMarkerRequest
-	(*CreateSourceMarkerResponse)(nil), // 25: genpin.v1.CreateSourceMarkerResponse
-	(*ListItemsRequest)(nil),           // 26: genpin.v1.ListItemsRequest
-	(*ListItemsResponse)(nil),          // 27: genpin.v1.ListItemsResponse
-	(*Item)(nil),                       // 28: genpin.v1.Item
-	(*GetStreamRequest)(nil),           // 29: genpin.v1.GetStreamRequest
-	(*StreamState)(nil),                // 30: genpin.v1.StreamState
-	(*BeginBackfillRequest)(nil),       // 31: genpin.v1.BeginBackfillRequest
-	(*BackfillChunk)(nil),              // 32: genpin.v1.BackfillChunk
-	(*EndBackfillRequest)(nil),         // 33: genpin.v1.EndBackfillRequest
-	(*BackfillState)(nil),              // 34: genpin.v1.BackfillState
-	(*structpb.Struct)(nil),            // 35: google.protobuf.Struct
-	(Store)(0),                         // 36: genpin.v1.Store
-	(*durationpb.Duration)(nil),        // 37: google.protobuf.Duration
-	(*WriteSet)(nil),                   // 38: genpin.v1.WriteSet
-	(*GetSchemaRequest)(nil),           // 39: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                     // 40: genpin.v1.Schema
+	(*EraseEntity)(nil),                // 6: genpin.v1.EraseEntity
+	(*EraseRequest)(nil),               // 7: genpin.v1.EraseRequest
+	(*PutFeatures)(nil),                // 8: genpin.v1.PutFeatures
+	(*DeleteFeatures)(nil),             // 9: genpin.v1.DeleteFeatures
+	(*PutNode)(nil),                    // 10: genpin.v1.PutNode
+	(*DeleteNode)(nil),                 // 11: genpin.v1.DeleteNode
+	(*PutEdge)(nil),                    // 12: genpin.v1.PutEdge
+	(*DeleteEdge)(nil),                 // 13: genpin.v1.DeleteEdge
+	(*PutKey)(nil),                     // 14: genpin.v1.PutKey
+	(*DeleteKey)(nil),                  // 15: genpin.v1.DeleteKey
+	(*PutDocument)(nil),                // 16: genpin.v1.PutDocument
+	(*RetractDocument)(nil),            // 17: genpin.v1.RetractDocument
+	(*PutOwnDocument)(nil),             // 18: genpin.v1.PutOwnDocument
+	(*RetractOwnDocument)(nil),         // 19: genpin.v1.RetractOwnDocument
+	(*PutVector)(nil),                  // 20: genpin.v1.PutVector
+	(*DeleteVector)(nil),               // 21: genpin.v1.DeleteVector
+	(*MarkInvalid)(nil),                // 22: genpin.v1.MarkInvalid
+	(*OpenStreamRequest)(nil),          // 23: genpin.v1.OpenStreamRequest
+	(*DeleteStreamRequest)(nil),        // 24: genpin.v1.DeleteStreamRequest
+	(*DeleteStreamResponse)(nil),       // 25: genpin.v1.DeleteStreamResponse
+	(*CreateSourceMarkerRequest)(nil),  // 26: genpin.v1.CreateSourceMarkerRequest
+	(*CreateSourceMarkerResponse)(nil), // 27: genpin.v1.CreateSourceMarkerResponse
+	(*ListItemsRequest)(nil),           // 28: genpin.v1.ListItemsRequest
+	(*ListItemsResponse)(nil),          // 29: genpin.v1.ListItemsResponse
+	(*Item)(nil),                       // 30: genpin.v1.Item
+	(*GetStreamRequest)(nil),           // 31: genpin.v1.GetStreamRequest
+	(*StreamState)(nil),                // 32: genpin.v1.StreamState
+	(*BeginBackfillRequest)(nil),       // 33: genpin.v1.BeginBackfillRequest
+	(*BackfillChunk)(nil),              // 34: genpin.v1.BackfillChunk
+	(*EndBackfillRequest)(nil),         // 35: genpin.v1.EndBackfillRequest
+	(*BackfillState)(nil),              // 36: genpin.v1.BackfillState
+	(*structpb.Struct)(nil),            // 37: google.protobuf.Struct
+	(Store)(0),                         // 38: genpin.v1.Store
+	(*durationpb.Duration)(nil),        // 39: google.protobuf.Duration
+	(*WriteSet)(nil),                   // 40: genpin.v1.WriteSet
+	(*GetSchemaRequest)(nil),           // 41: genpin.v1.GetSchemaRequest
+	(*Schema)(nil),                     // 42: genpin.v1.Schema
 }
 var file_genpin_v1_append_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.AppendRequest.transactions:type_name -> genpin.v1.Transaction
 	2,  // 1: genpin.v1.AppendRequest.part:type_name -> genpin.v1.TransactionPart
 	5,  // 2: genpin.v1.TransactionPart.events:type_name -> genpin.v1.Event
 	5,  // 3: genpin.v1.Transaction.events:type_name -> genpin.v1.Event
-	6,  // 4: genpin.v1.Event.put_features:type_name -> genpin.v1.PutFeatures
-	7,  // 5: genpin.v1.Event.delete_features:type_name -> genpin.v1.DeleteFeatures
-	8,  // 6: genpin.v1.Event.put_node:type_name -> genpin.v1.PutNode
-	9,  // 7: genpin.v1.Event.delete_node:type_name -> genpin.v1.DeleteNode
-	10, // 8: genpin.v1.Event.put_edge:type_name -> genpin.v1.PutEdge
-	11, // 9: genpin.v1.Event.delete_edge:type_name -> genpin.v1.DeleteEdge
-	14, // 10: genpin.v1.Event.put_document:type_name -> genpin.v1.PutDocument
-	15, // 11: genpin.v1.Event.retract_document:type_name -> genpin.v1.RetractDocument
-	20, // 12: genpin.v1.Event.mark_invalid:type_name -> genpin.v1.MarkInvalid
-	12, // 13: genpin.v1.Event.put_key:type_name -> genpin.v1.PutKey
-	13, // 14: genpin.v1.Event.delete_key:type_name -> genpin.v1.DeleteKey
-	16, // 15: genpin.v1.Event.put_own_document:type_name -> genpin.v1.PutOwnDocument
-	17, // 16: genpin.v1.Event.retract_own_document:type_name -> genpin.v1.RetractOwnDocument
-	18, // 17: genpin.v1.Event.put_vector:type_name -> genpin.v1.PutVector
-	19, // 18: genpin.v1.Event.delete_vector:type_name -> genpin.v1.DeleteVector
-	14, // 19: genpin.v1.Event.put_document_with_properties:type_name -> genpin.v1.PutDocument
-	35, // 20: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
-	35, // 21: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
-	35, // 22: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
-	35, // 23: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
-	14, // 24: genpin.v1.PutOwnDocument.document:type_name -> genpin.v1.PutDocument
-	36, // 25: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
-	28, // 26: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
-	37, // 27: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
-	38, // 28: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
-	36, // 29: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
-	28, // 30: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
-	20, // 31: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
-	37, // 32: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
-	38, // 33: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
-	36, // 34: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	36, // 35: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	5,  // 36: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	36, // 37: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	36, // 38: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 39: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 40: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 41: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	21, // 42: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	29, // 43: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	22, // 44: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
-	24, // 45: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
-	26, // 46: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
-	39, // 47: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	31, // 48: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	32, // 49: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	33, // 50: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	3,  // 51: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	3,  // 52: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	30, // 53: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	30, // 54: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	23, // 55: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
-	25, // 56: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
-	27, // 57: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
-	40, // 58: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	34, // 59: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	34, // 60: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	34, // 61: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	51, // [51:62] is the sub-list for method output_type
-	40, // [40:51] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	8,  // 4: genpin.v1.Event.put_features:type_name -> genpin.v1.PutFeatures
+	9,  // 5: genpin.v1.Event.delete_features:type_name -> genpin.v1.DeleteFeatures
+	10, // 6: genpin.v1.Event.put_node:type_name -> genpin.v1.PutNode
+	11, // 7: genpin.v1.Event.delete_node:type_name -> genpin.v1.DeleteNode
+	12, // 8: genpin.v1.Event.put_edge:type_name -> genpin.v1.PutEdge
+	13, // 9: genpin.v1.Event.delete_edge:type_name -> genpin.v1.DeleteEdge
+	16, // 10: genpin.v1.Event.put_document:type_name -> genpin.v1.PutDocument
+	17, // 11: genpin.v1.Event.retract_document:type_name -> genpin.v1.RetractDocument
+	22, // 12: genpin.v1.Event.mark_invalid:type_name -> genpin.v1.MarkInvalid
+	14, // 13: genpin.v1.Event.put_key:type_name -> genpin.v1.PutKey
+	15, // 14: genpin.v1.Event.delete_key:type_name -> genpin.v1.DeleteKey
+	18, // 15: genpin.v1.Event.put_own_document:type_name -> genpin.v1.PutOwnDocument
+	19, // 16: genpin.v1.Event.retract_own_document:type_name -> genpin.v1.RetractOwnDocument
+	20, // 17: genpin.v1.Event.put_vector:type_name -> genpin.v1.PutVector
+	21, // 18: genpin.v1.Event.delete_vector:type_name -> genpin.v1.DeleteVector
+	16, // 19: genpin.v1.Event.put_document_with_properties:type_name -> genpin.v1.PutDocument
+	6,  // 20: genpin.v1.Event.erase_entity:type_name -> genpin.v1.EraseEntity
+	37, // 21: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
+	37, // 22: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
+	37, // 23: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
+	37, // 24: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
+	16, // 25: genpin.v1.PutOwnDocument.document:type_name -> genpin.v1.PutDocument
+	38, // 26: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
+	30, // 27: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
+	39, // 28: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
+	40, // 29: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
+	38, // 30: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	30, // 31: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	22, // 32: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
+	39, // 33: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
+	40, // 34: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
+	38, // 35: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	38, // 36: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 37: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	38, // 38: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	38, // 39: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 40: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 41: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 42: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	7,  // 43: genpin.v1.AppendService.Erase:input_type -> genpin.v1.EraseRequest
+	23, // 44: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	31, // 45: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	24, // 46: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	26, // 47: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	28, // 48: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	41, // 49: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	33, // 50: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	34, // 51: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	35, // 52: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 53: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 54: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	3,  // 55: genpin.v1.AppendService.Erase:output_type -> genpin.v1.AppendResponse
+	32, // 56: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	32, // 57: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	25, // 58: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	27, // 59: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	29, // 60: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	42, // 61: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	36, // 62: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	36, // 63: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	36, // 64: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	53, // [53:65] is the sub-list for method output_type
+	41, // [41:53] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }
@@ -3222,8 +3341,9 @@ func file_genpin_v1_append_proto_init() {
 		(*Event_PutVector)(nil),
 		(*Event_DeleteVector)(nil),
 		(*Event_PutDocumentWithProperties)(nil),
+		(*Event_EraseEntity)(nil),
 	}
-	file_genpin_v1_append_proto_msgTypes[17].OneofWrappers = []any{
+	file_genpin_v1_append_proto_msgTypes[19].OneofWrappers = []any{
 		(*PutVector_Text)(nil),
 		(*PutVector_TextSha256)(nil),
 	}
@@ -3233,7 +3353,7 @@ func file_genpin_v1_append_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_append_proto_rawDesc), len(file_genpin_v1_append_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

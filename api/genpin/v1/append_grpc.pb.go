@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	AppendService_Append_FullMethodName             = "/genpin.v1.AppendService/Append"
 	AppendService_StreamAppends_FullMethodName      = "/genpin.v1.AppendService/StreamAppends"
+	AppendService_Erase_FullMethodName              = "/genpin.v1.AppendService/Erase"
 	AppendService_OpenStream_FullMethodName         = "/genpin.v1.AppendService/OpenStream"
 	AppendService_GetStream_FullMethodName          = "/genpin.v1.AppendService/GetStream"
 	AppendService_DeleteStream_FullMethodName       = "/genpin.v1.AppendService/DeleteStream"
@@ -43,6 +44,8 @@ type AppendServiceClient interface {
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// StreamAppends pipelines the requests of one stream. Responses arrive in request order; the first failure ends the call.
 	StreamAppends(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendRequest, AppendResponse], error)
+	// Erase is a one-off Append of one transaction with an erase_entity for each id. It can be repeated.
+	Erase(ctx context.Context, in *EraseRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// OpenStream creates a stream, or starts its next epoch, which fences the previous producer.
 	OpenStream(ctx context.Context, in *OpenStreamRequest, opts ...grpc.CallOption) (*StreamState, error)
 	// GetStream returns where a stream would resume, without fencing its producer.
@@ -93,6 +96,16 @@ func (c *appendServiceClient) StreamAppends(ctx context.Context, opts ...grpc.Ca
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AppendService_StreamAppendsClient = grpc.BidiStreamingClient[AppendRequest, AppendResponse]
+
+func (c *appendServiceClient) Erase(ctx context.Context, in *EraseRequest, opts ...grpc.CallOption) (*AppendResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AppendResponse)
+	err := c.cc.Invoke(ctx, AppendService_Erase_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
 
 func (c *appendServiceClient) OpenStream(ctx context.Context, in *OpenStreamRequest, opts ...grpc.CallOption) (*StreamState, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -204,6 +217,8 @@ type AppendServiceServer interface {
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
 	// StreamAppends pipelines the requests of one stream. Responses arrive in request order; the first failure ends the call.
 	StreamAppends(grpc.BidiStreamingServer[AppendRequest, AppendResponse]) error
+	// Erase is a one-off Append of one transaction with an erase_entity for each id. It can be repeated.
+	Erase(context.Context, *EraseRequest) (*AppendResponse, error)
 	// OpenStream creates a stream, or starts its next epoch, which fences the previous producer.
 	OpenStream(context.Context, *OpenStreamRequest) (*StreamState, error)
 	// GetStream returns where a stream would resume, without fencing its producer.
@@ -237,6 +252,9 @@ func (UnimplementedAppendServiceServer) Append(context.Context, *AppendRequest) 
 }
 func (UnimplementedAppendServiceServer) StreamAppends(grpc.BidiStreamingServer[AppendRequest, AppendResponse]) error {
 	return status.Error(codes.Unimplemented, "method StreamAppends not implemented")
+}
+func (UnimplementedAppendServiceServer) Erase(context.Context, *EraseRequest) (*AppendResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Erase not implemented")
 }
 func (UnimplementedAppendServiceServer) OpenStream(context.Context, *OpenStreamRequest) (*StreamState, error) {
 	return nil, status.Error(codes.Unimplemented, "method OpenStream not implemented")
@@ -310,6 +328,24 @@ func _AppendService_StreamAppends_Handler(srv interface{}, stream grpc.ServerStr
 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AppendService_StreamAppendsServer = grpc.BidiStreamingServer[AppendRequest, AppendResponse]
+
+func _AppendService_Erase_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(EraseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AppendServiceServer).Erase(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AppendService_Erase_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AppendServiceServer).Erase(ctx, req.(*EraseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
 
 func _AppendService_OpenStream_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(OpenStreamRequest)
@@ -476,6 +512,10 @@ var AppendService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Append",
 			Handler:    _AppendService_Append_Handler,
+		},
+		{
+			MethodName: "Erase",
+			Handler:    _AppendService_Erase_Handler,
 		},
 		{
 			MethodName: "OpenStream",

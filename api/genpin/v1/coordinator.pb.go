@@ -112,8 +112,13 @@ type ReplicaReport struct {
 	AwaitedOutboxSet *uint32 `protobuf:"varint,15,opt,name=awaited_outbox_set,json=awaitedOutboxSet,proto3,oneof" json:"awaited_outbox_set,omitempty"`
 	// The rows whose newest version is a mark (MarkInvalid). Absent if the replica does not count them.
 	InvalidItemCount *uint64 `protobuf:"varint,17,opt,name=invalid_item_count,json=invalidItemCount,proto3,oneof" json:"invalid_item_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The replica holds nothing that was deleted or replaced at or before this generation. It must reach
+	// StoreControl.erasure_generation once the floor has.
+	ErasedGeneration uint64 `protobuf:"varint,50,opt,name=erased_generation,json=erasedGeneration,proto3" json:"erased_generation,omitempty"`
+	// The same for the shard's objects in the backup location. Only the backup writer sets it.
+	BackupsErasedGeneration uint64 `protobuf:"varint,51,opt,name=backups_erased_generation,json=backupsErasedGeneration,proto3" json:"backups_erased_generation,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -254,6 +259,20 @@ func (x *ReplicaReport) GetAwaitedOutboxSet() uint32 {
 func (x *ReplicaReport) GetInvalidItemCount() uint64 {
 	if x != nil && x.InvalidItemCount != nil {
 		return *x.InvalidItemCount
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetErasedGeneration() uint64 {
+	if x != nil {
+		return x.ErasedGeneration
+	}
+	return 0
+}
+
+func (x *ReplicaReport) GetBackupsErasedGeneration() uint64 {
+	if x != nil {
+		return x.BackupsErasedGeneration
 	}
 	return 0
 }
@@ -1353,7 +1372,7 @@ var File_genpin_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\x88\x06\n" +
+	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xf1\x06\n" +
 	"\rReplicaReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1374,7 +1393,9 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x0erestored_bytes\x18\r \x01(\x04R\rrestoredBytes\x120\n" +
 	"\x14history_budget_bytes\x18\x0e \x01(\x04R\x12historyBudgetBytes\x121\n" +
 	"\x12awaited_outbox_set\x18\x0f \x01(\rH\x00R\x10awaitedOutboxSet\x88\x01\x01\x121\n" +
-	"\x12invalid_item_count\x18\x11 \x01(\x04H\x01R\x10invalidItemCount\x88\x01\x01B\x15\n" +
+	"\x12invalid_item_count\x18\x11 \x01(\x04H\x01R\x10invalidItemCount\x88\x01\x01\x12+\n" +
+	"\x11erased_generation\x182 \x01(\x04R\x10erasedGeneration\x12:\n" +
+	"\x19backups_erased_generation\x183 \x01(\x04R\x17backupsErasedGenerationB\x15\n" +
 	"\x13_awaited_outbox_setB\x15\n" +
 	"\x13_invalid_item_countJ\x04\b\x10\x10\x11\"\xb3\x01\n" +
 	"\x0fReplicaIdentity\x12\x12\n" +

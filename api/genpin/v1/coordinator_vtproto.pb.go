@@ -51,6 +51,20 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BackupsErasedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupsErasedGeneration))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.ErasedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedGeneration))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.InvalidItemCount != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.InvalidItemCount))
 		i--
@@ -1233,6 +1247,12 @@ func (m *ReplicaReport) SizeVT() (n int) {
 	if m.InvalidItemCount != nil {
 		n += 2 + protohelpers.SizeOfVarint(uint64(*m.InvalidItemCount))
 	}
+	if m.ErasedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedGeneration))
+	}
+	if m.BackupsErasedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BackupsErasedGeneration))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1987,6 +2007,44 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InvalidItemCount = &v
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedGeneration", wireType)
+			}
+			m.ErasedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupsErasedGeneration", wireType)
+			}
+			m.BackupsErasedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupsErasedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4926,6 +4984,44 @@ func (m *ReplicaReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InvalidItemCount = &v
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedGeneration", wireType)
+			}
+			m.ErasedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 51:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupsErasedGeneration", wireType)
+			}
+			m.BackupsErasedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupsErasedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -12,6 +12,7 @@ http:
     - {selector: genpin.v1.AdminService.GetStatus, get: /v1/status}
     - {selector: genpin.v1.AdminService.MoveShards, post: /v1/shards/move, body: "*"}
     - {selector: genpin.v1.AppendService.Append, post: /v1/append, body: "*"}
+    - {selector: genpin.v1.AppendService.Erase, post: /v1/erase, body: "*"}
     - {selector: genpin.v1.AppendService.OpenStream, post: /v1/streams/open, body: "*"}
     - {selector: genpin.v1.AppendService.GetStream, get: /v1/streams}
     - {selector: genpin.v1.AppendService.DeleteStream, post: /v1/streams/delete, body: "*"}

@@ -374,6 +374,9 @@ func (x *MutationList) GetMutations() []*Mutation {
 //
 // The key of a reverse edge is the edge's target id, and its subkey is 0xff, type, 0x00, source id. Its value is the
 // generation that wrote the edge, as 8 big-endian bytes, followed by the edge's value.
+//
+// A delete with the subkey 0xfe is an erasure. It deletes every row of its key, except the unique keys. Every shard of the
+// graph store gets it, and also deletes the edges, reverse edges and unique keys that lead to the key.
 type Mutation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -452,9 +455,13 @@ type StoreControl struct {
 	// The format version of the later generations; 0 means 3.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Refuse reads at the generations that this skips.
-	Lineage       []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lineage []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
+	// ErasureSchedule.round_generation. See ReplicaReport.erased_generation.
+	ErasureGeneration uint64 `protobuf:"varint,50,opt,name=erasure_generation,json=erasureGeneration,proto3" json:"erasure_generation,omitempty"`
+	// Only in a ReplicaState: 16 bytes of the SHA-256 digest of each key that was erased since backfill_generation.
+	ErasedKeyDigests [][]byte `protobuf:"bytes,51,rep,name=erased_key_digests,json=erasedKeyDigests,proto3" json:"erased_key_digests,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StoreControl) Reset() {
@@ -518,6 +525,20 @@ func (x *StoreControl) GetFormatVersion() uint32 {
 func (x *StoreControl) GetLineage() []*Epoch {
 	if x != nil {
 		return x.Lineage
+	}
+	return nil
+}
+
+func (x *StoreControl) GetErasureGeneration() uint64 {
+	if x != nil {
+		return x.ErasureGeneration
+	}
+	return 0
+}
+
+func (x *StoreControl) GetErasedKeyDigests() [][]byte {
+	if x != nil {
+		return x.ErasedKeyDigests
 	}
 	return nil
 }
@@ -1238,8 +1259,12 @@ type OutboxStatus struct {
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// Set by the sequencer's leader during an upgrade: the nodes that keep format_version from being raised, and the causes.
 	UpgradeBlockers map[string]string `protobuf:"bytes,41,rep,name=upgrade_blockers,json=upgradeBlockers,proto3" json:"upgrade_blockers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As of head_generation. Absent until the sequencer has first recorded it.
+	ErasureSchedule *ErasureSchedule `protobuf:"bytes,50,opt,name=erasure_schedule,json=erasureSchedule,proto3" json:"erasure_schedule,omitempty"`
+	// Why this node's logs or its set's archive may still hold what the latest round erases. Empty if they do not.
+	ErasureBlocker string `protobuf:"bytes,51,opt,name=erasure_blocker,json=erasureBlocker,proto3" json:"erasure_blocker,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OutboxStatus) Reset() {
@@ -1354,6 +1379,20 @@ func (x *OutboxStatus) GetUpgradeBlockers() map[string]string {
 		return x.UpgradeBlockers
 	}
 	return nil
+}
+
+func (x *OutboxStatus) GetErasureSchedule() *ErasureSchedule {
+	if x != nil {
+		return x.ErasureSchedule
+	}
+	return nil
+}
+
+func (x *OutboxStatus) GetErasureBlocker() string {
+	if x != nil {
+		return x.ErasureBlocker
+	}
+	return ""
 }
 
 // GroupStatus describes one member of a Raft group.
@@ -1483,7 +1522,7 @@ var File_genpin_v1_outbox_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
-	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\x1a\x17genpin/v1/lineage.proto\x1a\x1egoogle/protobuf/duration.proto\"\xad\x02\n" +
+	"\x16genpin/v1/outbox.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/append.proto\x1a\x17genpin/v1/erasure.proto\x1a\x17genpin/v1/lineage.proto\x1a\x1egoogle/protobuf/duration.proto\"\xad\x02\n" +
 	"\x10SubscribeRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12)\n" +
@@ -1521,13 +1560,15 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06subkey\x18\x02 \x01(\fR\x06subkey\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x04 \x01(\bR\x06delete\"\xe6\x01\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\"\xc3\x02\n" +
 	"\fStoreControl\x12)\n" +
 	"\x06schema\x18\x01 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12'\n" +
 	"\x0fopen_generation\x18\x02 \x01(\x04R\x0eopenGeneration\x12/\n" +
 	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\"\x97\x03\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x12-\n" +
+	"\x12erasure_generation\x182 \x01(\x04R\x11erasureGeneration\x12,\n" +
+	"\x12erased_key_digests\x183 \x03(\fR\x10erasedKeyDigests\"\x97\x03\n" +
 	"\x0fSyncHeadRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1c\n" +
@@ -1583,7 +1624,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"P\n" +
 	"\x16GetOutboxStatusRequest\x126\n" +
-	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xf9\x04\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xe9\x05\n" +
 	"\fOutboxStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12-\n" +
@@ -1598,7 +1639,9 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x15backup_location_error\x18\n" +
 	" \x01(\tR\x13backupLocationError\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12W\n" +
-	"\x10upgrade_blockers\x18) \x03(\v2,.genpin.v1.OutboxStatus.UpgradeBlockersEntryR\x0fupgradeBlockers\x1aB\n" +
+	"\x10upgrade_blockers\x18) \x03(\v2,.genpin.v1.OutboxStatus.UpgradeBlockersEntryR\x0fupgradeBlockers\x12E\n" +
+	"\x10erasure_schedule\x182 \x01(\v2\x1a.genpin.v1.ErasureScheduleR\x0ferasureSchedule\x12'\n" +
+	"\x0ferasure_blocker\x183 \x01(\tR\x0eerasureBlocker\x1aB\n" +
 	"\x14UpgradeBlockersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x02\n" +
@@ -1665,7 +1708,8 @@ var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*WriteSet)(nil),                  // 23: genpin.v1.WriteSet
 	(*StreamState)(nil),               // 24: genpin.v1.StreamState
 	(*BackfillState)(nil),             // 25: genpin.v1.BackfillState
-	(*DropFromSchemaRequest)(nil),     // 26: genpin.v1.DropFromSchemaRequest
+	(*ErasureSchedule)(nil),           // 26: genpin.v1.ErasureSchedule
+	(*DropFromSchemaRequest)(nil),     // 27: genpin.v1.DropFromSchemaRequest
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	19, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
@@ -1688,25 +1732,26 @@ var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	24, // 17: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
 	25, // 18: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
 	18, // 19: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
-	0,  // 20: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 21: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	11, // 22: genpin.v1.OutboxService.RecordPublication:input_type -> genpin.v1.RecordPublicationRequest
-	21, // 23: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	26, // 24: genpin.v1.OutboxService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
-	13, // 25: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	15, // 26: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 27: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	8,  // 28: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	12, // 29: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
-	21, // 30: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	21, // 31: genpin.v1.OutboxService.DropFromSchema:output_type -> genpin.v1.Schema
-	14, // 32: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	16, // 33: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	27, // [27:34] is the sub-list for method output_type
-	20, // [20:27] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 20: genpin.v1.OutboxStatus.erasure_schedule:type_name -> genpin.v1.ErasureSchedule
+	0,  // 21: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 22: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	11, // 23: genpin.v1.OutboxService.RecordPublication:input_type -> genpin.v1.RecordPublicationRequest
+	21, // 24: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	27, // 25: genpin.v1.OutboxService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
+	13, // 26: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	15, // 27: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 28: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 29: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	12, // 30: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
+	21, // 31: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	21, // 32: genpin.v1.OutboxService.DropFromSchema:output_type -> genpin.v1.Schema
+	14, // 33: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	16, // 34: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	28, // [28:35] is the sub-list for method output_type
+	21, // [21:28] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }
@@ -1716,6 +1761,7 @@ func file_genpin_v1_outbox_proto_init() {
 	}
 	file_genpin_v1_common_proto_init()
 	file_genpin_v1_append_proto_init()
+	file_genpin_v1_erasure_proto_init()
 	file_genpin_v1_lineage_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -86,7 +86,7 @@ class Transaction(_message.Message):
     def __init__(self, events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ...) -> None: ...
 
 class Event(_message.Message):
-    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document", "mark_invalid", "put_key", "delete_key", "put_own_document", "retract_own_document", "put_vector", "delete_vector", "put_document_with_properties")
+    __slots__ = ("put_features", "delete_features", "put_node", "delete_node", "put_edge", "delete_edge", "put_document", "retract_document", "mark_invalid", "put_key", "delete_key", "put_own_document", "retract_own_document", "put_vector", "delete_vector", "put_document_with_properties", "erase_entity")
     PUT_FEATURES_FIELD_NUMBER: _ClassVar[int]
     DELETE_FEATURES_FIELD_NUMBER: _ClassVar[int]
     PUT_NODE_FIELD_NUMBER: _ClassVar[int]
@@ -103,6 +103,7 @@ class Event(_message.Message):
     PUT_VECTOR_FIELD_NUMBER: _ClassVar[int]
     DELETE_VECTOR_FIELD_NUMBER: _ClassVar[int]
     PUT_DOCUMENT_WITH_PROPERTIES_FIELD_NUMBER: _ClassVar[int]
+    ERASE_ENTITY_FIELD_NUMBER: _ClassVar[int]
     put_features: PutFeatures
     delete_features: DeleteFeatures
     put_node: PutNode
@@ -119,7 +120,20 @@ class Event(_message.Message):
     put_vector: PutVector
     delete_vector: DeleteVector
     put_document_with_properties: PutDocument
-    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ..., mark_invalid: _Optional[_Union[MarkInvalid, _Mapping]] = ..., put_key: _Optional[_Union[PutKey, _Mapping]] = ..., delete_key: _Optional[_Union[DeleteKey, _Mapping]] = ..., put_own_document: _Optional[_Union[PutOwnDocument, _Mapping]] = ..., retract_own_document: _Optional[_Union[RetractOwnDocument, _Mapping]] = ..., put_vector: _Optional[_Union[PutVector, _Mapping]] = ..., delete_vector: _Optional[_Union[DeleteVector, _Mapping]] = ..., put_document_with_properties: _Optional[_Union[PutDocument, _Mapping]] = ...) -> None: ...
+    erase_entity: EraseEntity
+    def __init__(self, put_features: _Optional[_Union[PutFeatures, _Mapping]] = ..., delete_features: _Optional[_Union[DeleteFeatures, _Mapping]] = ..., put_node: _Optional[_Union[PutNode, _Mapping]] = ..., delete_node: _Optional[_Union[DeleteNode, _Mapping]] = ..., put_edge: _Optional[_Union[PutEdge, _Mapping]] = ..., delete_edge: _Optional[_Union[DeleteEdge, _Mapping]] = ..., put_document: _Optional[_Union[PutDocument, _Mapping]] = ..., retract_document: _Optional[_Union[RetractDocument, _Mapping]] = ..., mark_invalid: _Optional[_Union[MarkInvalid, _Mapping]] = ..., put_key: _Optional[_Union[PutKey, _Mapping]] = ..., delete_key: _Optional[_Union[DeleteKey, _Mapping]] = ..., put_own_document: _Optional[_Union[PutOwnDocument, _Mapping]] = ..., retract_own_document: _Optional[_Union[RetractOwnDocument, _Mapping]] = ..., put_vector: _Optional[_Union[PutVector, _Mapping]] = ..., delete_vector: _Optional[_Union[DeleteVector, _Mapping]] = ..., put_document_with_properties: _Optional[_Union[PutDocument, _Mapping]] = ..., erase_entity: _Optional[_Union[EraseEntity, _Mapping]] = ...) -> None: ...
+
+class EraseEntity(_message.Message):
+    __slots__ = ("id",)
+    ID_FIELD_NUMBER: _ClassVar[int]
+    id: str
+    def __init__(self, id: _Optional[str] = ...) -> None: ...
+
+class EraseRequest(_message.Message):
+    __slots__ = ("entity_ids",)
+    ENTITY_IDS_FIELD_NUMBER: _ClassVar[int]
+    entity_ids: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, entity_ids: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class PutFeatures(_message.Message):
     __slots__ = ("entity_id", "group", "values", "packed_row")
