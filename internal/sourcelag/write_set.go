@@ -56,6 +56,9 @@ func addEvent(writeSet *genpinv1.WriteSet, event *genpinv1.Event) *genpinv1.Writ
 		*genpinv1.Event_RetractOwnDocument, *genpinv1.Event_PutVector, *genpinv1.Event_DeleteVector,
 		*genpinv1.Event_PutDocumentWithProperties:
 		return addItem(writeSet, genpinv1.Store_STORE_DOCUMENT, "")
+	case *genpinv1.Event_EraseEntity:
+		// It names no group or key, so reads of those depend on the stream only if that declares or writes them.
+		return addItem(addItem(writeSet, genpinv1.Store_STORE_GRAPH, ""), genpinv1.Store_STORE_DOCUMENT, "")
 	case *genpinv1.Event_PutKey:
 		return addUniqueKey(writeSet, change.PutKey.GetName())
 	case *genpinv1.Event_DeleteKey:
@@ -78,6 +81,8 @@ func addItem(writeSet *genpinv1.WriteSet, store genpinv1.Store, name string) *ge
 	var addition *genpinv1.WriteSet
 	isGraph := store == genpinv1.Store_STORE_GRAPH
 	switch {
+	case writeSet == nil:
+		return nil
 	case store == genpinv1.Store_STORE_FEATURE && !containsName(writeSet.FeatureGroups, name):
 		addition = &genpinv1.WriteSet{FeatureGroups: []string{strings.Clone(name)}}
 	case store == genpinv1.Store_STORE_DOCUMENT && !writeSet.Documents:
