@@ -13,11 +13,11 @@ import (
 const (
 	// maxPassQueries bounds the queries of a pass, and so its memory and duration.
 	maxPassQueries = 128
-	// A pass divides its queries among idle cores, one for each partDuration of work and minPartQueries queries, or
-	// an efficient batch if that is more. Each part costs a wake-up and its own reads of the shared tables.
-	partDuration   = 250 * time.Microsecond
-	minPartQueries = 3
-	// maxQuickDuration is the longest search that may run on the goroutine that receives further requests. A longer one would make them queue.
+	// A pass has about passDuration of work, or an efficient batch if that is more. Each pass may cost a wake-up, and
+	// makes its own reads of the shared tables.
+	passDuration = 250 * time.Microsecond
+	// maxQuickDuration is the longest search that may run on the goroutine that receives further requests. A longer
+	// one would make them queue.
 	maxQuickDuration = 150 * time.Microsecond
 	// maxQueryDuration keeps one preempted pass from dominating scheduler.queryDuration.
 	maxQueryDuration = 500 * time.Microsecond
@@ -31,22 +31,29 @@ type searcher interface {
 	GetEfficientBatchSize() int
 }
 
-// scheduler merges concurrent calls into passes, and runs those on a bounded number of cores. A pass
-// runs on the goroutine of its first call, so a call that need not wait involves no other goroutine.
+// scheduler runs the queries of concurrent calls on a bounded number of cores, in the order of their arrival.
 //
-// Calls wait for the running pass to end, or until they make an efficient batch. There is no timer.
+// The queries wait in one queue, from which each busy core takes its next pass. A caller runs passes itself until all
+// its queries are taken, so a short call involves no other goroutine.
+//
+// Invariant: while a core is idle, every pass of the queue has a helper on its way, unless the queue is less than an
+// efficient batch and a pass is running. There is no timer.
 type scheduler struct {
-	searcher searcher
+	searcher  searcher
+	coreCount int
 	// heavyPermits is a semaphore of the heavy calls, which run beside the passes.
 	heavyPermits chan struct{}
-	// helpers run the parts of passes.
-	helpers *wait.Workers
+	helpers      *wait.Workers
+	// helperTask is runHelper.
+	helperTask func()
 
 	mutex         sync.Mutex
 	idleCoreCount int
-	passCount     int
-	// queue holds one entry per blocked caller.
-	queue []*call
+	// passCount passes are running. wakingCount helpers have a core, and have not looked at the queue yet.
+	passCount, wakingCount int
+	// queue has the calls with a query that no pass has taken. Those queries are queuedCount.
+	queue       []*call
+	queuedCount int
 	// queryDuration is a moving average of the time per query.
 	queryDuration time.Duration
 }
@@ -54,12 +61,28 @@ type scheduler struct {
 type call struct {
 	queries []vector.Query
 	results []vector.Result
-	// wake receives the calls of a pass that this call has to run, or nil once results is set.
-	wake chan []*call
+	// takenCount of queries have been taken by passes. It needs scheduler.mutex.
+	takenCount int
+	// unanswered counts the queries without a result.
+	unanswered sync.WaitGroup
+}
+
+// callRange is the queries [first, end) of a call.
+type callRange struct {
+	*call
+	first, end int
 }
 
 func newScheduler(coreCount int, searcher searcher) *scheduler {
-	return &scheduler{searcher: searcher, helpers: wait.NewWorkers(), idleCoreCount: coreCount, heavyPermits: make(chan struct{}, max(coreCount/2, 1))}
+	s := &scheduler{
+		searcher:      searcher,
+		coreCount:     coreCount,
+		heavyPermits:  make(chan struct{}, max(coreCount/2, 1)),
+		helpers:       wait.NewWorkers(),
+		idleCoreCount: coreCount,
+	}
+	s.helperTask = s.runHelper
+	return s
 }
 
 // isQuick reports whether a call of queryCount queries would start at once and take at most maxQuickDuration.
@@ -69,123 +92,129 @@ func (s *scheduler) isQuick(queryCount int) bool {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.idleCoreCount > 0 && time.Duration(queryCount)*s.queryDuration <= maxQuickDuration
+	return s.idleCoreCount > 0 && time.Duration(s.queuedCount+queryCount)*s.queryDuration <= maxQuickDuration
 }
 
 // search returns one result per query.
 func (s *scheduler) search(queries []vector.Query, isHeavy bool) []vector.Result {
-	if len(queries) > maxPassQueries {
-		return append(s.search(queries[:maxPassQueries], isHeavy), s.search(queries[maxPassQueries:], isHeavy)...)
+	if len(queries) == 0 {
+		return nil
 	}
 	if isHeavy {
-		s.heavyPermits <- struct{}{}
-		defer func() { <-s.heavyPermits }()
-		return s.searcher.Search(queries, nil)
+		return s.searchHeavily(queries)
 	}
+	own := &call{queries: queries, results: make([]vector.Result, len(queries))}
+	own.unanswered.Add(len(queries))
 	s.mutex.Lock()
-	if len(s.queue) == 0 && s.tryStartPassLocked(len(queries)) {
-		s.mutex.Unlock()
-		return s.runPass(queries)
-	}
-	own := &call{queries: queries, wake: make(chan []*call, 1)}
 	s.queue = append(s.queue, own)
-	s.dispatchCallsLocked()
-	s.mutex.Unlock()
-	if calls := <-own.wake; calls != nil {
-		s.runCalls(calls)
+	s.queuedCount += len(queries)
+	if s.idleCoreCount > 0 {
+		s.idleCoreCount--
+		for own.takenCount < len(queries) && s.runPassLocked() {
+		}
+		s.idleCoreCount++
+		s.startHelpersLocked()
 	}
+	s.mutex.Unlock()
+	own.unanswered.Wait()
 	return own.results
 }
 
-// tryStartPassLocked takes a core for a pass, unless its queryCount waiting queries should wait longer.
-func (s *scheduler) tryStartPassLocked(queryCount int) bool {
-	if s.idleCoreCount == 0 || s.passCount > 0 && queryCount < s.searcher.GetEfficientBatchSize() {
-		return false
+func (s *scheduler) searchHeavily(queries []vector.Query) (results []vector.Result) {
+	for pass := range slices.Chunk(queries, maxPassQueries) {
+		s.heavyPermits <- struct{}{}
+		results = append(results, s.searcher.Search(pass, nil)...)
+		<-s.heavyPermits
 	}
-	s.idleCoreCount--
-	s.passCount++
-	return true
-}
-
-// dispatchCallsLocked starts as many passes as the cores and the batching policy allow.
-func (s *scheduler) dispatchCallsLocked() {
-	for len(s.queue) > 0 {
-		callCount := 0
-		queryCount := 0
-		for _, waiting := range s.queue {
-			queryCount += len(waiting.queries)
-			if queryCount > maxPassQueries {
-				break
-			}
-			callCount++
-		}
-		if !s.tryStartPassLocked(queryCount) {
-			return
-		}
-		calls := slices.Clone(s.queue[:callCount])
-		s.queue = slices.Delete(s.queue, 0, callCount)
-		calls[0].wake <- calls
-	}
-}
-
-// runCalls runs one pass for calls, the first of which is the caller's.
-func (s *scheduler) runCalls(calls []*call) {
-	queries := slices.Clip(calls[0].queries)
-	for _, member := range calls[1:] {
-		queries = append(queries, member.queries...)
-	}
-	results := s.runPass(queries)
-	for i, member := range calls {
-		member.results = slices.Clip(results[:len(member.queries)])
-		results = results[len(member.queries):]
-		if i > 0 {
-			member.wake <- nil
-		}
-	}
-}
-
-// runPass answers queries on the core that tryStartPassLocked took, and on idle ones if they are many.
-func (s *scheduler) runPass(queries []vector.Query) []vector.Result {
-	s.mutex.Lock()
-	work := time.Duration(len(queries)) * s.queryDuration
-	s.mutex.Unlock()
-	maxPartCount := min(int((work+partDuration/2)/partDuration), len(queries)/minPartQueries)
-	if maxPartCount > 1 {
-		maxPartCount = min(maxPartCount, len(queries)/s.searcher.GetEfficientBatchSize())
-	}
-
-	var results []vector.Result
-	var duration time.Duration
-	if maxPartCount > 1 {
-		results, duration = s.searchInParts(queries, maxPartCount)
-	} else {
-		start := time.Now()
-		results = s.searcher.Search(queries, s.parallelize)
-		duration = time.Since(start)
-	}
-
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	sample := min(duration/time.Duration(max(len(queries), 1)), maxQueryDuration)
-	s.queryDuration += (sample - s.queryDuration) / durationGainDivisor
-	s.idleCoreCount++
-	s.passCount--
-	s.dispatchCallsLocked()
 	return results
 }
 
-// searchInParts divides queries among cores. It returns the sum of the durations of the parts.
-func (s *scheduler) searchInParts(queries []vector.Query, maxPartCount int) ([]vector.Result, time.Duration) {
-	results := make([]vector.Result, len(queries))
-	var duration atomic.Int64
-	s.parallelize(maxPartCount, func(part, partCount int) {
-		first := len(queries) * part / partCount
-		end := len(queries) * (part + 1) / partCount
-		start := time.Now()
-		copy(results[first:], s.searcher.Search(queries[first:end], s.parallelize))
-		duration.Add(int64(time.Since(start)))
-	})
-	return results, time.Duration(duration.Load())
+// countPassesLocked returns the number of passes into which the queue is divided, or 0 if it should wait for more
+// queries. A backlog makes longer passes, which are cheaper for each query of a full scan.
+func (s *scheduler) countPassesLocked() int {
+	if s.queuedCount == 0 {
+		return 0
+	}
+	batchSize := s.searcher.GetEfficientBatchSize()
+	if s.passCount > 0 && s.queuedCount < batchSize {
+		return 0
+	}
+	work := time.Duration(s.queuedCount) * s.queryDuration
+	count := min(int((work+passDuration/2)/passDuration), s.queuedCount/batchSize, s.coreCount)
+	return max(count, (s.queuedCount+maxPassQueries-1)/maxPassQueries)
+}
+
+// startHelpersLocked gives idle cores to the passes of the queue.
+func (s *scheduler) startHelpersLocked() {
+	for range min(s.countPassesLocked()-s.wakingCount, s.idleCoreCount) {
+		s.idleCoreCount--
+		s.wakingCount++
+		s.helpers.Go(s.helperTask)
+	}
+}
+
+// runHelper runs passes on the core that startHelpersLocked took, until the queue has none.
+func (s *scheduler) runHelper() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.wakingCount--
+	for s.runPassLocked() {
+	}
+	s.idleCoreCount++
+}
+
+// runPassLocked answers the first pass of the queue on the caller's core, and reports whether there was one. It
+// releases s.mutex meanwhile.
+func (s *scheduler) runPassLocked() bool {
+	passCount := s.countPassesLocked()
+	if passCount == 0 {
+		return false
+	}
+	queryCount := (s.queuedCount + passCount - 1) / passCount
+	ranges := s.takeQueriesLocked(make([]callRange, 0, 4), queryCount)
+	s.passCount++
+	s.startHelpersLocked()
+	s.mutex.Unlock()
+
+	start := time.Now()
+	s.answerRanges(ranges)
+	sample := min(time.Since(start)/time.Duration(queryCount), maxQueryDuration)
+
+	s.mutex.Lock()
+	s.queryDuration += (sample - s.queryDuration) / durationGainDivisor
+	s.passCount--
+	return true
+}
+
+// takeQueriesLocked removes the first queryCount queries from the queue, and appends them to ranges.
+func (s *scheduler) takeQueriesLocked(ranges []callRange, queryCount int) []callRange {
+	s.queuedCount -= queryCount
+	finishedCount := 0
+	for queryCount > 0 {
+		next := s.queue[finishedCount]
+		taken := callRange{next, next.takenCount, min(next.takenCount+queryCount, len(next.queries))}
+		ranges = append(ranges, taken)
+		queryCount -= taken.end - taken.first
+		next.takenCount = taken.end
+		if taken.end == len(next.queries) {
+			finishedCount++
+		}
+	}
+	s.queue = slices.Delete(s.queue, 0, finishedCount)
+	return ranges
+}
+
+func (s *scheduler) answerRanges(ranges []callRange) {
+	queries := slices.Clip(ranges[0].queries[ranges[0].first:ranges[0].end])
+	for _, member := range ranges[1:] {
+		queries = append(queries, member.queries[member.first:member.end]...)
+	}
+	results := s.searcher.Search(queries, s.parallelize)
+	for _, member := range ranges {
+		count := copy(member.results[member.first:member.end], results)
+		results = results[count:]
+		member.unanswered.Add(-count)
+	}
 }
 
 // parallelize is the vector.Parallelizer of a pass. It adds only cores that are idle. The caller
@@ -225,5 +254,5 @@ func (s *scheduler) releaseCore() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idleCoreCount++
-	s.dispatchCallsLocked()
+	s.startHelpersLocked()
 }

@@ -29,6 +29,15 @@ func startScheduler(t *testing.T, coreCount int, searcher searcher) *scheduler {
 	return s
 }
 
+// waitForScheduler calls isReached under s.mutex.
+func waitForScheduler(t *testing.T, s *scheduler, isReached func() bool) {
+	require.Eventually(t, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return isReached()
+	}, 30*time.Second, time.Millisecond)
+}
+
 // echoGenerations answers each query with one hit that names its generation.
 func echoGenerations(queries []vector.Query) (results []vector.Result) {
 	for _, query := range queries {
@@ -74,7 +83,7 @@ func TestSchedulerBoundsCoresAndRoutesResults(t *testing.T) {
 		})
 	}
 	callers.Wait()
-	require.Equal(t, coreCount, s.idleCoreCount)
+	waitForScheduler(t, s, func() bool { return s.idleCoreCount == coreCount })
 }
 
 func TestCallsShareTheNextPassIfBatchesArePreferred(t *testing.T) {
@@ -91,34 +100,43 @@ func TestCallsShareTheNextPassIfBatchesArePreferred(t *testing.T) {
 	for range 5 {
 		startCall()
 	}
-	require.Eventually(t, func() bool {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		return len(s.queue) == 5
-	}, 30*time.Second, time.Millisecond)
+	waitForScheduler(t, s, func() bool { return len(s.queue) == 5 })
 	close(proceed)
 	require.Equal(t, 5, <-passSizes)
 	callers.Wait()
 }
 
-func TestSlowPrunedPassIsSplitInOrder(t *testing.T) {
-	var mutex sync.Mutex
-	var partSizes []int
-	s := startScheduler(t, 3, fakeSearcher{search: func(queries []vector.Query, _ vector.Parallelizer) []vector.Result {
-		mutex.Lock()
-		defer mutex.Unlock()
-		partSizes = append(partSizes, len(queries))
+// A call that found every core busy must get all of them as they become idle. Otherwise a gateway, which has only a few
+// batches in flight, would leave most cores idle under overload.
+func TestWaitingCallGetsEveryCoreThatBecomesIdle(t *testing.T) {
+	const coreCount, blockerK, laterK = 3, 1, 2
+	proceed := map[int]chan struct{}{blockerK: make(chan struct{}), laterK: make(chan struct{})}
+	started := make(chan int, 64)
+	s := startScheduler(t, coreCount, fakeSearcher{search: func(queries []vector.Query, _ vector.Parallelizer) []vector.Result {
+		started <- queries[0].K
+		<-proceed[queries[0].K]
 		return echoGenerations(queries)
 	}, getBatchSize: func() int { return 1 }})
-	s.queryDuration = partDuration
+	s.queryDuration = passDuration
+	var callers sync.WaitGroup
+	for range coreCount {
+		callers.Go(func() { s.search([]vector.Query{{K: blockerK}}, false) })
+		require.Equal(t, blockerK, <-started)
+	}
 	queries := make([]vector.Query, 26)
 	for i := range queries {
-		queries[i].Generation = uint64(i)
+		queries[i] = vector.Query{Generation: uint64(i), K: laterK}
 	}
-	for i, result := range s.search(queries, false) {
-		require.Equal(t, uint64(i), result.Hits[0].Created)
+	var results []vector.Result
+	callers.Go(func() { results = s.search(queries, false) })
+	waitForScheduler(t, s, func() bool { return s.queuedCount == len(queries) })
+	for range coreCount {
+		proceed[blockerK] <- struct{}{}
+		require.Equal(t, laterK, <-started)
 	}
-	require.ElementsMatch(t, []int{8, 9, 9}, partSizes)
+	close(proceed[laterK])
+	callers.Wait()
+	require.Equal(t, echoGenerations(queries), results)
 }
 
 func TestHeavyCallsDelayNoOtherCall(t *testing.T) {
