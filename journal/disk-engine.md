@@ -66,6 +66,16 @@ ones, it keeps one tombstone of a key until the backups have passed it, and reco
 
 One chain would let one damaged object lose both retained backups. So there are two, and each increment covers two intervals.
 
+## Compaction by age
+
+The engine has no clock, so age is a generation. Each segment records the oldest generation at which one of its versions may have been replaced, and its oldest tombstone.
+A request makes those at or below a generation due. Rewriting every segment older than the request would need no counters, but would rewrite unchanged data several times a day.
+
+An inner node has the first subkey of each child, which may be that of a tombstone, and so the id of an erased entity. Its entry therefore carries that tombstone's generation.
+
+A dropped vector ends without a mutation. Tombstones that each replica writes for itself could remove a named vector, but not the default one from a value without changing that
+version's generation. So the store gives the engine a filter, and a segment records the filter with which it was written.
+
 ## Documents
 
 The disk engine holds whole values. A record id of the vector index does not outlast its process, so a small memory engine holds those, and a
@@ -113,8 +123,5 @@ hop, so joining the walks of several batches would save both. The graph's initia
 
 - A damaged block restores its whole shard. Fetching the one key from a sibling would need a new call, and the block's other history.
 - Nothing scrubs cold segments on a replica that writes no backups.
-- A dropped vector's rows stay in the files until the replica is restored.
-- Compaction by age, which erasure needs. `moveBlocks` can rewrite any set of segments, but nothing records since when a segment has held garbage. A chain of backups
-  lasts up to 14 intervals, which a deadline would have to shorten.
 - Shard splits. A half can be built from `Export`, filtered by key. The index's hash is seeded for each replica, so segments cannot be divided without reading them.
 - Incremental backups and restarts for the `memory` engine.

@@ -49,7 +49,6 @@ type Reader struct {
 	// ringCount includes those in use. It is maxRingCount if the kernel refuses io_uring.
 	ringCount int
 	hasRings  bool
-	readCount atomic.Uint64
 }
 
 // NewReader returns a Reader, which the caller must close.
@@ -64,9 +63,6 @@ func NewReader() *Reader {
 
 // UsesIOURing reports whether the kernel allows io_uring.
 func (r *Reader) UsesIOURing() bool { return r.hasRings }
-
-// GetReadCount returns the number of requests so far.
-func (r *Reader) GetReadCount() uint64 { return r.readCount.Load() }
 
 // acquireRing returns nil if no ring is available.
 func (r *Reader) acquireRing() *ring {
@@ -97,7 +93,6 @@ func (r *Reader) releaseRing(released *ring) {
 
 // ReadAll performs requests concurrently, and sets the Err of each. Their files must belong to one file system.
 func (r *Reader) ReadAll(requests []Request) {
-	r.readCount.Add(uint64(len(requests)))
 	if len(requests) > 0 && requests[0].File.Fd() != vfs.InvalidFd {
 		if acquired := r.acquireRing(); acquired != nil {
 			acquired.readAll(requests)

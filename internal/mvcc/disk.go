@@ -36,6 +36,8 @@ const (
 type DiskPool struct {
 	cache  *blockcache.Cache
 	reader *blockio.Reader
+	// readCounts is indexed by ReadPurpose.
+	readCounts [ReadPurposeCount]atomic.Uint64
 }
 
 // NewDiskPool returns a pool whose cache holds up to cacheBytes. The caller must close it after its engines.
@@ -46,8 +48,8 @@ func NewDiskPool(cacheBytes int64) *DiskPool {
 // UsesIOURing reports whether the kernel allows io_uring.
 func (p *DiskPool) UsesIOURing() bool { return p.reader.UsesIOURing() }
 
-// GetReadCount returns the number of reads from segment files so far.
-func (p *DiskPool) GetReadCount() uint64 { return p.reader.GetReadCount() }
+// GetReadCount returns the number of reads from segment files that purpose has caused so far.
+func (p *DiskPool) GetReadCount(purpose ReadPurpose) uint64 { return p.readCounts[purpose].Load() }
 
 // GetCachedBytes returns the size of the cache's contents.
 func (p *DiskPool) GetCachedBytes() int64 { return p.cache.GetUsedBytes() }
@@ -68,8 +70,9 @@ func (p *DiskPool) Close() {
 // the floor has passed them.
 //
 // Apply writes to a memtable. Freeze hands that to a Flush, which rewrites the affected blocks into new segments,
-// moves the remaining blocks out of the segments with the most garbage, and returns a manifest. A manifest and the
-// segments that it lists are a checkpoint: LoadManifest rebuilds the index from their footers, and reads no value.
+// moves the remaining blocks out of the segments with the most garbage and those that RequestErasure has made due, and
+// returns a manifest. A manifest and the segments that it lists are a checkpoint: LoadManifest rebuilds the index from
+// their footers, and reads no value.
 //
 // Invariants:
 //   - Every applied version that the floor has not passed is in a memtable of the view, or reachable from the index.
@@ -101,6 +104,7 @@ type DiskEngine struct {
 	dirtyBytes, frozenBytes atomic.Int64
 	// fileBytes is the size of the segments in the view.
 	fileBytes atomic.Int64
+	erasure   diskErasure
 
 	// These fields belong to the writer. active is nil until the first write after a Freeze.
 	active                 *memtable
@@ -131,7 +135,7 @@ func NewDiskEngine(pool *DiskPool, fs vfs.FS, directory string) *DiskEngine {
 	}
 	e.view.Store(&diskView{segments: map[uint32]*segment{}})
 	e.rememberedGeneration.Store(maxGeneration)
-	e.writerSession.priority = writerPriority
+	e.writerSession.purpose = ReadForCommit
 	return e
 }
 
@@ -277,6 +281,8 @@ func (e *DiskEngine) Collect(requestedFloor uint64, versionLimit int) (bool, err
 // GetStatistics implements Reader. AllocatedBytes is the size of the index.
 func (e *DiskEngine) GetStatistics() Statistics {
 	statistics := e.getStatistics(e.index.GetAllocatedBytes())
+	statistics.LiveBytes = max(statistics.LiveBytes-e.erasure.filteredBytes.Load(), 0)
+	statistics.VersionCount = max(statistics.VersionCount-e.erasure.filteredCount.Load(), 0)
 	statistics.FileBytes = e.fileBytes.Load()
 	flushedBytes := e.dirtyBytes.Load() + e.frozenBytes.Load()
 	statistics.ReservedDiskBytes = flushedBytes + min(statistics.FileBytes, int64(e.segmentBytes))

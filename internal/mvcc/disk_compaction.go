@@ -23,10 +23,18 @@ const (
 type compactionPolicy struct {
 	segmentBytes                              int64
 	collectedTombstones, rememberedGeneration uint64
+	// erasureGeneration is the requested one, as far as the floor allows. filterGeneration is that of the RowFilter.
+	erasureGeneration, filterGeneration uint64
 }
 
 func (e *DiskEngine) getCompactionPolicy() compactionPolicy {
-	return compactionPolicy{int64(e.segmentBytes), e.collectedTombstones.Load(), e.rememberedGeneration.Load()}
+	return compactionPolicy{
+		segmentBytes:         int64(e.segmentBytes),
+		collectedTombstones:  e.collectedTombstones.Load(),
+		rememberedGeneration: e.rememberedGeneration.Load(),
+		erasureGeneration:    min(e.erasure.requestedGeneration.Load(), e.floor.Load()),
+		filterGeneration:     e.getRowFilter().Generation,
+	}
 }
 
 // getGarbageBytes returns about what compacting s would free.
@@ -67,6 +75,7 @@ func (p compactionPolicy) selectVictims(segments map[uint32]*segment, maxMovedBy
 		minMovedBytes = min(totalBytes/minMovedDivisor, p.segmentBytes)
 	}
 	var movedBytes int64
+	var due []*segment
 	for _, s := range candidates {
 		freedBytes := p.getGarbageBytes(s)
 		hasExcess := garbageBytes > totalBytes/maxGarbageDivisor
@@ -78,6 +87,16 @@ func (p compactionPolicy) selectVictims(segments map[uint32]*segment, maxMovedBy
 			movedBytes += s.byteCount - freedBytes
 			totalBytes -= freedBytes
 			garbageBytes -= freedBytes
+		} else if p.isErasureDue(s) {
+			due = append(due, s)
+		}
+	}
+	// A leaf is older than its parent, which has a tombstone's key for as long as the leaf does.
+	slices.SortFunc(due, func(a, b *segment) int { return cmp.Compare(a.number, b.number) })
+	for _, s := range due {
+		if movedBytes < maxMovedBytes {
+			victims = append(victims, s)
+			movedBytes += s.byteCount - p.getGarbageBytes(s)
 		}
 	}
 	return victims
@@ -108,7 +127,7 @@ func (r *rewriter) moveBlocks(victims []*segment) (err error) {
 			e.index.Prefetch(items[min(index+prefetchCount, len(items)-1)].bucket)
 			switch root := location(e.index.Get(item.bucket)); {
 			case root == 0 && item.kind == removalItem && item.lastRootSegment >= oldestNumber:
-				err = r.copyRemoval(item)
+				err = r.addRemoval(item.bucket, item.lastRootSegment)
 			case root == 0:
 			case root == item.location:
 				changes = append(changes, bucketChanges{bucket: item.bucket})
@@ -133,12 +152,4 @@ func (r *rewriter) moveBlocks(victims []*segment) (err error) {
 		}
 	}
 	return r.rewriteAll(changes)
-}
-
-// copyRemoval keeps a removal for as long as an older segment may have a root of its bucket.
-func (r *rewriter) copyRemoval(item footerItem) error {
-	if err := r.makeRoom(&r.data); err != nil {
-		return err
-	}
-	return r.data.addRemoval(item.bucket, item.lastRootSegment)
 }

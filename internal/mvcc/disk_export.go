@@ -84,7 +84,7 @@ func (e *DiskEngine) startExport(floor, generation, afterGeneration, excludedFla
 		return nil, err
 	}
 	x := &diskExporter{exportRange: generations, engine: e, afterGeneration: afterGeneration, excludedFlags: excludedFlags}
-	x.session.skipsCache = true
+	x.session.purpose = ReadForTransfer
 	if afterGeneration == 0 {
 		x.collectedTombstones = e.collectedTombstones.Load()
 	}

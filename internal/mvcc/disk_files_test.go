@@ -183,7 +183,7 @@ func TestRestartReadsOnlyFooters(t *testing.T) {
 	f.applyRandom(5000, 5000, 0)
 	f.flush()
 	require.NoError(t, f.restart())
-	require.EqualValues(t, len(f.listFiles()), f.pool.GetReadCount())
+	require.EqualValues(t, len(f.listFiles()), f.pool.GetReadCount(mvcc.ReadForTransfer))
 }
 
 func TestExportDeliversWhileItListsTheKeys(t *testing.T) {
@@ -209,11 +209,11 @@ func TestOldVersionNeedsFewReads(t *testing.T) {
 	}
 	for _, generation := range []uint64{1, 77, versionCount / 2, versionCount - 1} {
 		require.NoError(t, f.restart())
-		readCount := f.pool.GetReadCount()
+		readCount := f.pool.GetReadCount(mvcc.ReadForQuery)
 		value, _, err := f.disk.Get([]byte("key"), nil, generation, nil)
 		require.NoError(t, err)
 		require.Equal(t, fmt.Sprint(generation), string(value))
-		require.LessOrEqual(t, f.pool.GetReadCount()-readCount, uint64(10))
+		require.LessOrEqual(t, f.pool.GetReadCount(mvcc.ReadForQuery)-readCount, uint64(10))
 	}
 }
 
@@ -261,14 +261,14 @@ func TestNonBlockingSessionPrefetchesWhatItMisses(t *testing.T) {
 	}
 	f.flush()
 	require.NoError(t, f.restart())
-	readCount := f.pool.GetReadCount()
+	readCount := f.pool.GetReadCount(mvcc.ReadForQuery)
 	session := mvcc.DiskSession{IsNonBlocking: true}
 	reader := session.Bind(f.disk)
 	for _, key := range keys {
 		_, _, err := reader.Get(key, nil, f.generation, nil)
 		require.ErrorIs(t, err, mvcc.ErrNotCached)
 	}
-	require.Equal(t, readCount, f.pool.GetReadCount())
+	require.Equal(t, readCount, f.pool.GetReadCount(mvcc.ReadForQuery))
 	for _, key := range keys {
 		// The first read loads both keys.
 		session.IsNonBlocking = string(key) == "second"

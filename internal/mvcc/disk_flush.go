@@ -30,30 +30,35 @@ type Flush struct {
 	// table is nil if nothing was written since the previous Freeze.
 	table *memtable
 	// state is the writer's part of the manifest.
-	state                      []byte
-	floor, collectedTombstones uint64
-	obsolete                   []*segment
+	state                 []byte
+	floor, lastGeneration uint64
+	policy                compactionPolicy
+	filter                RowFilter
+	obsolete              []*segment
 }
 
 // Freeze returns the Flush of all that has been applied. It belongs to the writer.
 func (e *DiskEngine) Freeze() *Flush {
 	f := &Flush{
 		engine: e, table: e.active, state: e.encodeWriterState(),
-		floor: e.floor.Load(), collectedTombstones: e.collectedTombstones.Load(),
+		floor: e.floor.Load(), lastGeneration: e.lastGeneration, policy: e.getCompactionPolicy(), filter: e.getRowFilter(),
 	}
 	e.active = nil
 	e.frozenBytes.Store(e.dirtyBytes.Swap(0))
 	return f
 }
 
-// CanFreeSpace reports whether a Flush would delete history or compact, even without new writes. It belongs to the
-// writer, and must not be called during a Flush.
+// CanFreeSpace reports whether a Flush would delete history, compact or advance an erasure, even without new writes.
+// It belongs to the writer, and must not be called during a Flush.
 func (e *DiskEngine) CanFreeSpace() bool {
 	view, err := e.getView()
 	if err != nil {
 		return false
 	}
-	return len(listExpiredHistory(view, e.floor.Load())) > 0 || len(e.getCompactionPolicy().selectVictims(view.segments, 1)) > 0
+	policy := e.getCompactionPolicy()
+	hasExpiredHistory := len(listExpiredHistory(view, e.floor.Load())) > 0
+	hasNewRequest := e.erasure.flushedFloor.Load() < policy.erasureGeneration
+	return hasExpiredHistory || hasNewRequest || len(policy.selectVictims(view.segments, 1)) > 0
 }
 
 func listExpiredHistory(view *diskView, floor uint64) (expired []*segment) {
@@ -74,13 +79,15 @@ func (f *Flush) Run(options FlushOptions) (manifest []byte, err error) {
 	r := newRewriter(e, options.Retry, options.Pause)
 	defer r.abandon()
 	r.floor = f.floor
-	r.collectedTombstones = f.collectedTombstones
+	r.collectedTombstones = f.policy.collectedTombstones
+	r.rememberedGeneration = f.policy.rememberedGeneration
+	r.filter = f.filter
 	if err := f.writeMemtable(r); err != nil {
 		return nil, err
 	}
-	policy := compactionPolicy{int64(e.segmentBytes), r.collectedTombstones, r.rememberedGeneration}
-	maxMovedBytes := min(max(movedBytesFactor*r.writtenBytes, policy.segmentBytes), options.GetSpareBytes())
-	victims := policy.selectVictims(e.view.Load().segments, maxMovedBytes)
+	r.firstReplacement = f.lastGeneration
+	maxMovedBytes := min(max(movedBytesFactor*r.writtenBytes, f.policy.segmentBytes), options.GetSpareBytes())
+	victims := f.policy.selectVictims(e.view.Load().segments, maxMovedBytes)
 	if err := r.moveBlocks(victims); err != nil {
 		return nil, err
 	}
@@ -105,6 +112,7 @@ func (f *Flush) writeMemtable(r *rewriter) error {
 		return err
 	}
 	r.isCached = true
+	r.firstReplacement = f.table.firstGeneration
 	if err := r.rewriteAll(e.groupVersions(versions)); err != nil {
 		return err
 	}
@@ -150,6 +158,9 @@ func (f *Flush) RemoveObsoleteFiles() (err error) {
 	for _, s := range f.obsolete {
 		s.release()
 		err = errors.Join(err, e.fs.Remove(e.getSegmentPath(s.number)))
+	}
+	if err == nil {
+		f.recordErasure()
 	}
 	return err
 }

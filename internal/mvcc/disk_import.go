@@ -76,6 +76,7 @@ func (e *DiskEngine) importVersion(version Version) error {
 
 func (e *DiskEngine) writeImportedVersions() error {
 	i := &e.imported
+	i.rewriter.firstReplacement = e.lastGeneration
 	err := i.rewriter.rewriteAll(e.groupVersions(i.versions))
 	clear(i.versions)
 	i.versions = i.versions[:0]

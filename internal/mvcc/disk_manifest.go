@@ -78,6 +78,8 @@ func (e *DiskEngine) codeFiles(c *manifestCodec, bucketCount *int, segments *[]*
 	codeInteger(c, &e.lastSegmentNumber)
 	codeAtomic(c, &e.forgottenGeneration)
 	codeAtomic(c, &e.rememberedGeneration)
+	codeAtomic(c, &e.erasure.filteredBytes)
+	codeAtomic(c, &e.erasure.filteredCount)
 	codeInteger(c, bucketCount)
 	codeList(c, segments, func(element **segment) {
 		if c.isDecoding {
@@ -90,7 +92,7 @@ func (e *DiskEngine) codeFiles(c *manifestCodec, bucketCount *int, segments *[]*
 		}
 		codeInteger(c, &kind)
 		codeInteger(c, &s.number)
-		codeInteger(c, &s.generation, &s.tombstoneGeneration)
+		codeInteger(c, &s.generation, &s.tombstoneGeneration, &s.oldestTombstone, &s.oldestReplacement, &s.filterGeneration)
 		codeInteger(c, &s.byteCount, &s.footerOffset, &s.tombstoneBytes, &s.wideTombstoneCount, &s.garbageBytes)
 		if c.isDecoding {
 			s.isHistory = kind == 1
@@ -160,7 +162,7 @@ func (e *DiskEngine) openSegment(s *segment) error {
 
 // loadIndex replays the footers of segments, which must be ascending.
 func (e *DiskEngine) loadIndex(segments []*segment) (err error) {
-	session := DiskSession{skipsCache: true}
+	session := DiskSession{purpose: ReadForTransfer}
 	var items []footerItem
 	for len(segments) > 0 {
 		session.Reset()

@@ -34,6 +34,9 @@ type rewriter struct {
 	floor, collectedTombstones uint64
 	// rememberedGeneration is that of the engine.
 	rememberedGeneration uint64
+	filter               RowFilter
+	// No version of a block that is replaced now was or will be superseded below firstReplacement.
+	firstReplacement uint64
 	// victims are the segments whose blocks are rewritten even without changes.
 	victims map[uint32]*segment
 	// isCached says whether the bucket's new blocks enter the cache. They inherit the priority of its root.
@@ -54,7 +57,7 @@ type rewriter struct {
 func newRewriter(e *DiskEngine, retry func(write func() error) error, pause func() error) *rewriter {
 	return &rewriter{
 		engine:               e,
-		session:              DiskSession{skipsCache: true},
+		session:              DiskSession{purpose: ReadForFlush},
 		pause:                pause,
 		data:                 segmentWriter{engine: e, retry: retry},
 		history:              segmentWriter{engine: e, retry: retry, isHistory: true},
@@ -138,11 +141,17 @@ func (r *rewriter) removeBucket(root location) error {
 	if root == 0 {
 		return nil
 	}
-	if err := r.makeRoom(&r.data); err != nil {
+	r.roots = append(r.roots, footerItem{bucket: r.bucket})
+	return r.addRemoval(r.bucket, root.getSegmentNumber())
+}
+
+// addRemoval writes a removalItem, which must stay for as long as a segment through lastRootSegment does.
+func (r *rewriter) addRemoval(bucket uint64, lastRootSegment uint32) error {
+	if err := r.prepareSegment(&r.data); err != nil {
 		return err
 	}
-	r.roots = append(r.roots, footerItem{bucket: r.bucket})
-	return r.data.addRemoval(r.bucket, root.getSegmentNumber())
+	r.data.addRemoval(bucket, lastRootSegment)
+	return nil
 }
 
 // readNode returns the node at target, in r.memory.
@@ -164,6 +173,7 @@ func (r *rewriter) rewriteNode(
 		}
 		read := r.engine.describeBlock(target)
 		read.segment.garbageBytes += int64(getBlockSize(len(node)) + footerItemBytes)
+		lowerGeneration(&read.segment.oldestReplacement, max(r.firstReplacement, 1))
 		r.retiredKeys = append(r.retiredKeys, read.getCacheKey())
 	}
 	height = int(node[0])
@@ -280,6 +290,9 @@ func (r *rewriter) mergeLeaf(output []nodeEntry, encoded []byte, versions []node
 			pointers = old.history
 			hasOld = false
 		}
+		for index := range r.superseded {
+			r.filterVersion(&newest, &r.superseded[index])
+		}
 		var err error
 		if newest.history, err = r.writeHistory(newest.generation, r.superseded, pointers); err != nil {
 			return nil, err
@@ -287,7 +300,7 @@ func (r *rewriter) mergeLeaf(output []nodeEntry, encoded []byte, versions []node
 		output = append(output, newest)
 		versions = versions[count:]
 	}
-	return output[:start+len(r.dropTombstones(output[start:]))], nil
+	return output[:start+len(r.dropTombstones(r.filterEntries(output[start:])))], nil
 }
 
 // dropTombstones removes the collected tombstones of a leaf. It keeps a key's newest entry if that is above
@@ -345,6 +358,7 @@ func (r *rewriter) writeHistory(endGeneration uint64, versions []nodeEntry, poin
 		if parent.location, err = r.addBlock(&r.history, historyItem, getEnd(first)); err != nil {
 			return nil, err
 		}
+		lowerGeneration(&r.history.segment.oldestReplacement, getEnd(len(versions)-1))
 		start := len(r.memory)
 		r.memory = append(parent.appendEncoding(r.memory), rest...)
 		pointers = r.memory[start:]
@@ -380,10 +394,14 @@ func (r *rewriter) writeNodes(output, entries []nodeEntry, height int) ([]nodeEn
 		if err != nil {
 			return nil, err
 		}
+		start := len(r.memory)
 		r.memory = binary.LittleEndian.AppendUint64(r.memory, uint64(written))
+		if generation := entries[0].getTombstoneGeneration(height); generation != 0 {
+			r.memory = binary.AppendUvarint(r.memory, generation)
+		}
 		output = append(output, nodeEntry{
 			key: entries[0].key, subkey: entries[0].subkey,
-			value: r.memory[len(r.memory)-locationBytes:], generation: findNewestGeneration(entries[:count]),
+			value: r.memory[start:], generation: findNewestGeneration(entries[:count]),
 		})
 		entries = entries[count:]
 	}
@@ -409,7 +427,11 @@ func (r *rewriter) writeNode(kind itemKind, entries []nodeEntry, height int) (lo
 	}
 	target := r.data.segment
 	for index := range entries {
-		if entry := &entries[index]; entry.isTombstone() {
+		entry := &entries[index]
+		if generation := entry.getTombstoneGeneration(height); generation != 0 {
+			lowerGeneration(&target.oldestTombstone, generation)
+		}
+		if entry.isTombstone() {
 			target.tombstoneGeneration = max(target.tombstoneGeneration, entry.generation)
 			target.tombstoneBytes += int64(entry.getSize())
 			if kind == childItem && entry.generation > r.collectedTombstones {
@@ -422,7 +444,7 @@ func (r *rewriter) writeNode(kind itemKind, entries []nodeEntry, height int) (lo
 
 // addBlock writes r.payload, and raises the generation of its segment.
 func (r *rewriter) addBlock(w *segmentWriter, kind itemKind, generation uint64) (location, error) {
-	if err := r.makeRoom(w); err != nil {
+	if err := r.prepareSegment(w); err != nil {
 		return 0, err
 	}
 	written, err := w.addBlock(kind, r.bucket, r.payload)
@@ -442,12 +464,17 @@ func (r *rewriter) addBlock(w *segmentWriter, kind itemKind, generation uint64) 
 	return written, nil
 }
 
-// makeRoom finishes the segment of w if that is full.
-func (r *rewriter) makeRoom(w *segmentWriter) error {
-	if !w.isFull() {
+// prepareSegment gives w a segment that is not full.
+func (r *rewriter) prepareSegment(w *segmentWriter) error {
+	if w.isFull() {
+		if err := w.finishSegment(); err != nil {
+			return err
+		}
+	}
+	if w.segment != nil {
 		return nil
 	}
-	return w.finishSegment()
+	return w.beginSegment(r.filter.Generation)
 }
 
 // publishAll finishes the open segments, and points the index to the new roots.

@@ -44,9 +44,15 @@ type segment struct {
 	// counts those outside roots that were not yet collected when they were written.
 	tombstoneGeneration                uint64
 	tombstoneBytes, wideTombstoneCount int64
+	// oldestTombstone is the generation of the oldest tombstone whose key it has, or 0.
+	oldestTombstone uint64
+	// filterGeneration is the Generation of the RowFilter with which it was written.
+	filterGeneration uint64
 
-	// garbageBytes is the size of the blocks that were replaced. It is the only field that changes once the segment is in a view.
-	garbageBytes int64
+	// Only the following fields change once the segment is in a view. garbageBytes is the size of the blocks that were
+	// replaced. No version in it was superseded below oldestReplacement, and none at all if that is 0.
+	garbageBytes      int64
+	oldestReplacement uint64
 }
 
 func (e *DiskEngine) getSegmentPath(number uint32) string {
@@ -157,11 +163,8 @@ func (w *segmentWriter) isFull() bool {
 	return w.segment != nil && w.getOffset()+len(w.footer) >= w.engine.segmentBytes
 }
 
-// ensureSegment begins a segment unless there is one.
-func (w *segmentWriter) ensureSegment() error {
-	if w.segment != nil {
-		return nil
-	}
+// beginSegment must be called while there is none.
+func (w *segmentWriter) beginSegment(filterGeneration uint64) error {
 	e := w.engine
 	if e.lastSegmentNumber == maxSegmentNumber {
 		return e.recordDamage(maxSegmentNumber, "no further segment number is left")
@@ -174,7 +177,7 @@ func (w *segmentWriter) ensureSegment() error {
 	return w.retry(func() error {
 		file, err := e.fs.Create(e.getSegmentPath(e.lastSegmentNumber), vfs.WriteCategoryUnspecified)
 		if err == nil {
-			w.segment = &segment{number: e.lastSegmentNumber, isHistory: w.isHistory}
+			w.segment = &segment{number: e.lastSegmentNumber, isHistory: w.isHistory, filterGeneration: filterGeneration}
 			w.segment.attachFile(file)
 		}
 		return err
@@ -183,9 +186,6 @@ func (w *segmentWriter) ensureSegment() error {
 
 // addBlock appends a block to the segment, which must not be full.
 func (w *segmentWriter) addBlock(kind itemKind, bucket uint64, payload []byte) (location, error) {
-	if err := w.ensureSegment(); err != nil {
-		return 0, err
-	}
 	size := getBlockSize(len(payload))
 	added := newLocation(w.segment.number, w.getOffset(), size)
 	w.footer = appendFooterItem(w.footer, kind, bucket, size)
@@ -193,10 +193,8 @@ func (w *segmentWriter) addBlock(kind itemKind, bucket uint64, payload []byte) (
 }
 
 // addRemoval appends a removalItem to the footer.
-func (w *segmentWriter) addRemoval(bucket uint64, lastRootSegment uint32) error {
-	err := w.ensureSegment()
+func (w *segmentWriter) addRemoval(bucket uint64, lastRootSegment uint32) {
 	w.footer = appendFooterItem(w.footer, removalItem, bucket, int(lastRootSegment))
-	return err
 }
 
 func (w *segmentWriter) writeBlock(payload []byte) error {

@@ -31,14 +31,26 @@ var (
 	errStale = errors.New("mvcc: the view has changed")
 )
 
+// ReadPurpose says why blocks are read from the disk. Only those of queries and commits enter the cache.
+type ReadPurpose int
+
+// ReadForFlush includes compaction, and ReadForTransfer covers exports and the loading of a manifest.
+const (
+	ReadForQuery ReadPurpose = iota
+	ReadForCommit
+	ReadForFlush
+	ReadForTransfer
+	ReadPurposeCount
+)
+
+func (p ReadPurpose) String() string { return [...]string{"query", "commit", "flush", "transfer"}[p] }
+
 // DiskSession is the state of one goroutine's reads from the disk engines of one DiskPool. It collects the blocks that
 // Prefetch finds missing, and reads them all at once when the first is needed. The zero value is ready to use.
 type DiskSession struct {
 	// IsNonBlocking makes a read return ErrNotCached instead of waiting for the disk. The block is prefetched.
 	IsNonBlocking bool
-	// The blocks that are read enter the cache with priority, unless skipsCache is set.
-	priority   int
-	skipsCache bool
+	purpose       ReadPurpose
 
 	pending      []blockRead
 	pendingBytes int
@@ -186,7 +198,9 @@ func (s *DiskSession) loadPending() (err error) {
 		s.loaded = map[uint64][]byte{}
 	}
 	s.planRequests()
-	s.pending[0].engine.pool.reader.ReadAll(s.requests)
+	pool := s.pending[0].engine.pool
+	pool.readCounts[s.purpose].Add(uint64(len(s.requests)))
+	pool.reader.ReadAll(s.requests)
 	for index := range s.pending {
 		read := &s.pending[index]
 		err = cmp.Or(s.acceptBlock(read, &s.requests[read.requestIndex]), err)
@@ -240,8 +254,11 @@ func (s *DiskSession) acceptBlock(read *blockRead, request *blockio.Request) err
 		return e.recordDamage(read.segment.number, fmt.Sprintf("checksum mismatch at offset %d", read.offset))
 	}
 	s.loaded[read.getCacheKey()] = payload
-	if !s.skipsCache {
-		e.pool.cache.Add(read.getCacheKey(), payload, s.priority)
+	switch s.purpose {
+	case ReadForQuery:
+		e.pool.cache.Add(read.getCacheKey(), payload, 0)
+	case ReadForCommit:
+		e.pool.cache.Add(read.getCacheKey(), payload, writerPriority)
 	}
 	return nil
 }

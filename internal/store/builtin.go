@@ -90,7 +90,12 @@ func (s *builtinStorage) openPool(n *node.Node) {
 	cacheBytes := int64(n.Config.GetStore(n.Spec.Store).GetCacheSize())
 	s.pool = mvcc.NewDiskPool(cacheBytes)
 	n.Logger.Info("using the disk engine", "cache_size", cacheBytes, "io_uring", s.pool.UsesIOURing())
-	registerCounter(n, "disk_reads_total", "Reads from segment files.", s.pool.GetReadCount)
+	for purpose := range mvcc.ReadPurposeCount {
+		promauto.With(n.Metrics).NewCounterFunc(prometheus.CounterOpts{
+			Name: host.MetricPrefix + "disk_reads_total", Help: "Reads from segment files.",
+			ConstLabels: prometheus.Labels{"purpose": purpose.String()},
+		}, func() float64 { return float64(s.pool.GetReadCount(purpose)) })
+	}
 	registerGauge(n, "cached_bytes", "The size of the blocks in the cache.", s.pool.GetCachedBytes)
 }
 

@@ -273,6 +273,7 @@ func (s *Store) raiseFloor(floor uint64) {
 		k.Collect(floor)
 	}
 	s.collectNamedVectorsLocked(floor)
+	s.filterDroppedVectorsLocked(floor)
 	for open := range s.exporters {
 		floor = min(floor, open.floor)
 	}

@@ -57,14 +57,9 @@ func (e *exporter) Next(buffer []byte, targetBytes int) ([]byte, bool, error) {
 			return buffer, false, err
 		}
 	}
+	dropped := droppedVectors{e.vectorEnds, e.floor}
 	for limit := len(buffer) + max(targetBytes, 1); len(e.pending) > 0 && len(buffer) < limit; e.pending = e.pending[1:] {
 		version := e.pending[0]
-		vectorName := storewire.GetVectorName(version.Subkey)
-		isVectorDropped := e.isDropped(vectorName) && !storewire.IsIndexKey(version.Key)
-		isDocument := len(vectorName) == 0
-		if isVectorDropped && !isDocument {
-			continue
-		}
 		if !version.Delete && isSharedDocument(version.Key, version.Subkey) {
 			var err error
 			if e.value, err = e.store.appendWholeValue(e.value[:0], version.Value, e.floor); err != nil {
@@ -72,18 +67,12 @@ func (e *exporter) Next(buffer []byte, targetBytes int) ([]byte, bool, error) {
 			}
 			version.Value = e.value
 		}
-		if isVectorDropped && !storewire.IsMark(version.Value) {
-			_, version.Value = storewire.SplitDocument(version.Value)
+		var isKept bool
+		if version.Value, isKept = dropped.filterValue(version.Key, version.Subkey, version.Value); isKept {
+			buffer = mvcc.AppendChunkVersion(buffer, version)
 		}
-		buffer = mvcc.AppendChunkVersion(buffer, version)
 	}
 	return buffer, len(e.pending) == 0 && e.isInnerDone, nil
-}
-
-// isDropped reports whether no generation of the export has the vector called name, which is empty for the default one.
-func (e *exporter) isDropped(name []byte) bool {
-	endGeneration, isDropped := e.vectorEnds[string(name)]
-	return isDropped && endGeneration <= e.floor
 }
 
 // Close implements mvcc.Exporter.

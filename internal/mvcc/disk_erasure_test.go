@@ -1,0 +1,104 @@
+package mvcc_test
+
+import (
+	"fmt"
+	"io"
+	"regexp"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+var markerPattern = regexp.MustCompile(`<\w+>`)
+
+// listMarkers returns the matches of markerPattern in the engine's files.
+func (f *diskFixture) listMarkers() map[string]bool {
+	markers := map[string]bool{}
+	for _, name := range f.listFiles() {
+		file, err := f.fs.Open(f.fs.PathJoin(engineDirectory, name))
+		require.NoError(f.t, err)
+		contents, err := io.ReadAll(file)
+		require.NoError(f.t, err)
+		require.NoError(f.t, file.Close())
+		for _, marker := range markerPattern.FindAll(contents, -1) {
+			markers[string(marker)] = true
+		}
+	}
+	return markers
+}
+
+func (f *diskFixture) eraseThrough(generation uint64) {
+	f.disk.RequestErasure(generation)
+	for flushCount := 0; f.disk.CanFreeSpace(); flushCount++ {
+		require.Less(f.t, flushCount, 100)
+		f.flush()
+	}
+}
+
+// Each value, and each subkey of a wide key, is a marker that is used once.
+func TestFilesLackWhatHasEndedThroughTheErasedGeneration(t *testing.T) {
+	f := newDiskFixture(t, vfs.NewMem())
+	endGenerations := map[string]uint64{}
+	values := map[string]string{}
+	var subkeys []string
+	requireErased := func() {
+		for marker := range f.listMarkers() {
+			if end, hasEnded := endGenerations[marker]; hasEnded {
+				require.Greater(t, end, f.disk.GetErasedGeneration(), marker)
+			}
+		}
+	}
+	for round := range 60 {
+		f.generation++
+		count := 6
+		if round == 0 {
+			count = 1500
+		}
+		for index := range count {
+			key, value := fmt.Sprint("key", f.random.IntN(1500)), fmt.Sprintf("<value%d_%d>", round, index)
+			endGenerations[values[key]] = f.generation
+			values[key] = value
+			f.apply(key, "", fmt.Appendf(nil, "%200s", value))
+			subkeys = append(subkeys, fmt.Sprintf("<subkey%d_%d>", f.random.Uint64(), index))
+			f.apply("hub", subkeys[len(subkeys)-1], make([]byte, 1000*f.random.IntN(2)))
+		}
+		for range 5 {
+			index := f.random.IntN(len(subkeys))
+			f.apply("hub", subkeys[index], nil)
+			endGenerations[subkeys[index]] = f.generation
+			subkeys = append(subkeys[:index], subkeys[index+1:]...)
+		}
+		f.collect(max(f.floor, f.generation-min(f.generation, f.random.Uint64N(6))))
+		f.flush()
+		requireErased()
+		if round%4 == 3 {
+			require.NoError(t, f.restart())
+			requested := f.floor - min(f.floor, 2)
+			f.eraseThrough(requested)
+			require.GreaterOrEqual(t, f.disk.GetErasedGeneration(), requested)
+			requireErased()
+		}
+	}
+	f.requireSameContents()
+}
+
+func TestRememberedTombstoneHoldsTheErasureBack(t *testing.T) {
+	f := newDiskFixture(t, vfs.NewMem())
+	f.applyRandom(2000, 2000, 0)
+	f.apply("<key>", "", []byte("<value>"))
+	f.flush()
+	f.disk.RememberChanges(f.generation)
+	f.generation++
+	f.apply("<key>", "", nil)
+	f.collect(f.generation)
+	f.eraseThrough(f.generation)
+	require.Equal(t, f.generation-1, f.disk.GetErasedGeneration())
+	require.Contains(t, f.listMarkers(), "<key>")
+
+	f.disk.RememberChanges(f.generation)
+	f.eraseThrough(f.generation)
+	require.Equal(t, f.generation, f.disk.GetErasedGeneration())
+	require.NotContains(t, f.listMarkers(), "<key>")
+	require.NotContains(t, f.listMarkers(), "<value>")
+}
