@@ -348,14 +348,15 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x126\n" +
 	"\x17tolerated_failure_count\x18\x03 \x01(\rR\x15toleratedFailureCount\x12\x16\n" +
-	"\x06causes\x18\x04 \x03(\tR\x06causes2\xe8\x02\n" +
+	"\x06causes\x18\x04 \x03(\tR\x06causes2\xb6\x03\n" +
 	"\fAdminService\x124\n" +
 	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12E\n" +
 	"\x0eDropFromSchema\x12 .genpin.v1.DropFromSchemaRequest\x1a\x11.genpin.v1.Schema\x12L\n" +
 	"\vOpenCluster\x12\x1d.genpin.v1.OpenClusterRequest\x1a\x1e.genpin.v1.OpenClusterResponse\x12B\n" +
 	"\tGetStatus\x12\x1b.genpin.v1.GetStatusRequest\x1a\x18.genpin.v1.ClusterStatus\x12I\n" +
 	"\n" +
-	"MoveShards\x12\x1c.genpin.v1.MoveShardsRequest\x1a\x1d.genpin.v1.MoveShardsResponseB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"MoveShards\x12\x1c.genpin.v1.MoveShardsRequest\x1a\x1d.genpin.v1.MoveShardsResponse\x12L\n" +
+	"\vSplitShards\x12\x1d.genpin.v1.SplitShardsRequest\x1a\x1e.genpin.v1.SplitShardsResponseB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_admin_proto_rawDescOnce sync.Once
@@ -385,8 +386,10 @@ var file_genpin_v1_admin_proto_goTypes = []any{
 	(*DropFromSchemaRequest)(nil), // 11: genpin.v1.DropFromSchemaRequest
 	(*OpenClusterRequest)(nil),    // 12: genpin.v1.OpenClusterRequest
 	(*MoveShardsRequest)(nil),     // 13: genpin.v1.MoveShardsRequest
-	(*OpenClusterResponse)(nil),   // 14: genpin.v1.OpenClusterResponse
-	(*MoveShardsResponse)(nil),    // 15: genpin.v1.MoveShardsResponse
+	(*SplitShardsRequest)(nil),    // 14: genpin.v1.SplitShardsRequest
+	(*OpenClusterResponse)(nil),   // 15: genpin.v1.OpenClusterResponse
+	(*MoveShardsResponse)(nil),    // 16: genpin.v1.MoveShardsResponse
+	(*SplitShardsResponse)(nil),   // 17: genpin.v1.SplitShardsResponse
 }
 var file_genpin_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
@@ -402,13 +405,15 @@ var file_genpin_v1_admin_proto_depIdxs = []int32{
 	12, // 10: genpin.v1.AdminService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
 	0,  // 11: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
 	13, // 12: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
-	10, // 13: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
-	10, // 14: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
-	14, // 15: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	1,  // 16: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
-	15, // 17: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
-	13, // [13:18] is the sub-list for method output_type
-	8,  // [8:13] is the sub-list for method input_type
+	14, // 13: genpin.v1.AdminService.SplitShards:input_type -> genpin.v1.SplitShardsRequest
+	10, // 14: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
+	10, // 15: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
+	15, // 16: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	1,  // 17: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
+	16, // 18: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	17, // 19: genpin.v1.AdminService.SplitShards:output_type -> genpin.v1.SplitShardsResponse
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

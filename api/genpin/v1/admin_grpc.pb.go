@@ -24,6 +24,7 @@ const (
 	AdminService_OpenCluster_FullMethodName    = "/genpin.v1.AdminService/OpenCluster"
 	AdminService_GetStatus_FullMethodName      = "/genpin.v1.AdminService/GetStatus"
 	AdminService_MoveShards_FullMethodName     = "/genpin.v1.AdminService/MoveShards"
+	AdminService_SplitShards_FullMethodName    = "/genpin.v1.AdminService/SplitShards"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -44,6 +45,8 @@ type AdminServiceClient interface {
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*ClusterStatus, error)
 	// MoveShards records which hosts are to hold the shards of a store. They move while the cluster serves.
 	MoveShards(ctx context.Context, in *MoveShardsRequest, opts ...grpc.CallOption) (*MoveShardsResponse, error)
+	// SplitShards doubles the shards of a store. The hosts divide theirs while the cluster serves.
+	SplitShards(ctx context.Context, in *SplitShardsRequest, opts ...grpc.CallOption) (*SplitShardsResponse, error)
 }
 
 type adminServiceClient struct {
@@ -104,6 +107,16 @@ func (c *adminServiceClient) MoveShards(ctx context.Context, in *MoveShardsReque
 	return out, nil
 }
 
+func (c *adminServiceClient) SplitShards(ctx context.Context, in *SplitShardsRequest, opts ...grpc.CallOption) (*SplitShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SplitShardsResponse)
+	err := c.cc.Invoke(ctx, AdminService_SplitShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -122,6 +135,8 @@ type AdminServiceServer interface {
 	GetStatus(context.Context, *GetStatusRequest) (*ClusterStatus, error)
 	// MoveShards records which hosts are to hold the shards of a store. They move while the cluster serves.
 	MoveShards(context.Context, *MoveShardsRequest) (*MoveShardsResponse, error)
+	// SplitShards doubles the shards of a store. The hosts divide theirs while the cluster serves.
+	SplitShards(context.Context, *SplitShardsRequest) (*SplitShardsResponse, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -146,6 +161,9 @@ func (UnimplementedAdminServiceServer) GetStatus(context.Context, *GetStatusRequ
 }
 func (UnimplementedAdminServiceServer) MoveShards(context.Context, *MoveShardsRequest) (*MoveShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveShards not implemented")
+}
+func (UnimplementedAdminServiceServer) SplitShards(context.Context, *SplitShardsRequest) (*SplitShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SplitShards not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -258,6 +276,24 @@ func _AdminService_MoveShards_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_SplitShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).SplitShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_SplitShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).SplitShards(ctx, req.(*SplitShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -284,6 +320,10 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MoveShards",
 			Handler:    _AdminService_MoveShards_Handler,
+		},
+		{
+			MethodName: "SplitShards",
+			Handler:    _AdminService_SplitShards_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -29,8 +29,10 @@ type FetchCheckpointRequest struct {
 	Shard *uint32 `protobuf:"varint,3,opt,name=shard,proto3,oneof" json:"shard,omitempty"`
 	// Set if the caller can get the shard elsewhere. The peer then ends a transfer that would make it stop applying generations.
 	HasOtherSource bool `protobuf:"varint,4,opt,name=has_other_source,json=hasOtherSource,proto3" json:"has_other_source,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of shard. A peer that has not divided it yet sends the checkpoint of the shard that contains it.
+	SplitCount    uint32 `protobuf:"varint,10,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchCheckpointRequest) Reset() {
@@ -89,6 +91,13 @@ func (x *FetchCheckpointRequest) GetHasOtherSource() bool {
 		return x.HasOtherSource
 	}
 	return false
+}
+
+func (x *FetchCheckpointRequest) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
 }
 
 // CheckpointData is the next part of a checkpoint file. docs/store-protocol.md describes the format.
@@ -191,11 +200,14 @@ func (x *CheckpointHeader) GetState() *ReplicaState {
 
 // ShardIdentity names the keys that a set of data holds.
 type ShardIdentity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Store         Store                  `protobuf:"varint,2,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
-	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
-	ShardCount    uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Store      Store                  `protobuf:"varint,2,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	Shard      uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	ShardCount uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// How many splits have led to shard_count. A split divides shard i into 2i and 2i + 1, so a shard number names a
+	// set of keys only together with this. It is 0 for the shards of the cluster file, and for every store adapter.
+	SplitCount    uint32 `protobuf:"varint,5,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -254,6 +266,13 @@ func (x *ShardIdentity) GetShard() uint32 {
 func (x *ShardIdentity) GetShardCount() uint32 {
 	if x != nil {
 		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *ShardIdentity) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
 	}
 	return 0
 }
@@ -421,26 +440,31 @@ var File_genpin_v1_checkpoint_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1agenpin/v1/checkpoint.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\xb1\x01\n" +
+	"\x1agenpin/v1/checkpoint.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x16genpin/v1/outbox.proto\"\xd2\x01\n" +
 	"\x16FetchCheckpointRequest\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
 	"\x10after_generation\x18\x02 \x01(\x04R\x0fafterGeneration\x12\x19\n" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01\x12(\n" +
-	"\x10has_other_source\x18\x04 \x01(\bR\x0ehasOtherSourceB\b\n" +
+	"\x10has_other_source\x18\x04 \x01(\bR\x0ehasOtherSource\x12\x1f\n" +
+	"\vsplit_count\x18\n" +
+	" \x01(\rR\n" +
+	"splitCountB\b\n" +
 	"\x06_shard\"$\n" +
 	"\x0eCheckpointData\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"q\n" +
 	"\x10CheckpointHeader\x12.\n" +
 	"\x05shard\x18\x01 \x01(\v2\x18.genpin.v1.ShardIdentityR\x05shard\x12-\n" +
-	"\x05state\x18\x02 \x01(\v2\x17.genpin.v1.ReplicaStateR\x05state\"\x8d\x01\n" +
+	"\x05state\x18\x02 \x01(\v2\x17.genpin.v1.ReplicaStateR\x05state\"\xae\x01\n" +
 	"\rShardIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12&\n" +
 	"\x05store\x18\x02 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
-	"shardCount\"\x9c\x01\n" +
+	"shardCount\x12\x1f\n" +
+	"\vsplit_count\x18\x05 \x01(\rR\n" +
+	"splitCount\"\x9c\x01\n" +
 	"\fReplicaState\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1e\n" +

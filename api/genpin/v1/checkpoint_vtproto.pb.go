@@ -49,6 +49,11 @@ func (m *FetchCheckpointRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SplitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.HasOtherSource {
 		i--
 		if m.HasOtherSource {
@@ -199,6 +204,11 @@ func (m *ShardIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SplitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitCount))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ShardCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardCount))
@@ -371,6 +381,9 @@ func (m *FetchCheckpointRequest) SizeVT() (n int) {
 	if m.HasOtherSource {
 		n += 2
 	}
+	if m.SplitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -425,6 +438,9 @@ func (m *ShardIdentity) SizeVT() (n int) {
 	}
 	if m.ShardCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardCount))
+	}
+	if m.SplitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -591,6 +607,25 @@ func (m *FetchCheckpointRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasOtherSource = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
+			}
+			m.SplitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -935,6 +970,25 @@ func (m *ShardIdentity) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
+			}
+			m.SplitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1393,6 +1447,25 @@ func (m *FetchCheckpointRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasOtherSource = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
+			}
+			m.SplitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1738,6 +1811,25 @@ func (m *ShardIdentity) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
+			}
+			m.SplitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

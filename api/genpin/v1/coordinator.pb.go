@@ -286,7 +286,9 @@ type ReplicaIdentity struct {
 	// Random per process start.
 	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// The node's site. If it is empty, that of the coordinator's cluster file applies.
-	Site          string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	// That of shard, as in ShardIdentity.
+	SplitCount    uint32 `protobuf:"varint,10,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,13 @@ func (x *ReplicaIdentity) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *ReplicaIdentity) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
 }
 
 type ReplicaDirective struct {
@@ -488,7 +497,9 @@ type ReplicaRoute struct {
 	// Publication waits for this replica, so it has every published generation. Prefer it for reads.
 	IsAwaited bool `protobuf:"varint,5,opt,name=is_awaited,json=isAwaited,proto3" json:"is_awaited,omitempty"`
 	// Empty in a cluster without sites.
-	Site          string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	// That of shard, as in ShardIdentity. It differs among the routes of a store while a split is in progress.
+	SplitCount    uint32 `protobuf:"varint,10,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +574,13 @@ func (x *ReplicaRoute) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *ReplicaRoute) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
 }
 
 type ConfirmRequest struct {
@@ -1093,7 +1111,9 @@ type CoordinatorStatus struct {
 	// The streams that follow a source. The lag of each is that of the outbox.
 	Sources []*SourceState `protobuf:"bytes,30,rep,name=sources,proto3" json:"sources,omitempty"`
 	// The sites that have replicas, by name. Empty in a cluster without sites.
-	SiteProgress  []*SiteProgress `protobuf:"bytes,31,rep,name=site_progress,json=siteProgress,proto3" json:"site_progress,omitempty"`
+	SiteProgress []*SiteProgress `protobuf:"bytes,31,rep,name=site_progress,json=siteProgress,proto3" json:"site_progress,omitempty"`
+	// One for each store. Every shard number in this status counts those shards.
+	StoreShards   []*StoreShards `protobuf:"bytes,40,rep,name=store_shards,json=storeShards,proto3" json:"store_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1215,6 +1235,13 @@ func (x *CoordinatorStatus) GetSources() []*SourceState {
 func (x *CoordinatorStatus) GetSiteProgress() []*SiteProgress {
 	if x != nil {
 		return x.SiteProgress
+	}
+	return nil
+}
+
+func (x *CoordinatorStatus) GetStoreShards() []*StoreShards {
+	if x != nil {
+		return x.StoreShards
 	}
 	return nil
 }
@@ -1397,14 +1424,17 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x11erased_generation\x182 \x01(\x04R\x10erasedGeneration\x12:\n" +
 	"\x19backups_erased_generation\x183 \x01(\x04R\x17backupsErasedGenerationB\x15\n" +
 	"\x13_awaited_outbox_setB\x15\n" +
-	"\x13_invalid_item_countJ\x04\b\x10\x10\x11\"\xb3\x01\n" +
+	"\x13_invalid_item_countJ\x04\b\x10\x10\x11\"\xd4\x01\n" +
 	"\x0fReplicaIdentity\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
 	"\x05store\x18\x03 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12 \n" +
 	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\tR\x04site\"\x99\x03\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\x12\x1f\n" +
+	"\vsplit_count\x18\n" +
+	" \x01(\rR\n" +
+	"splitCount\"\x99\x03\n" +
 	"\x10ReplicaDirective\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1415,7 +1445,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x0fhead_generation\x18\x06 \x01(\x04R\x0eheadGeneration\x12/\n" +
 	"\x13required_generation\x18\a \x01(\x04R\x12requiredGeneration\x128\n" +
 	"\x18verified_head_generation\x18\t \x01(\x04R\x16verifiedHeadGeneration\x12*\n" +
-	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\b\x10\t\"\xad\x01\n" +
+	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\b\x10\t\"\xce\x01\n" +
 	"\fReplicaRoute\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12&\n" +
@@ -1423,7 +1453,10 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05shard\x18\x04 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"is_awaited\x18\x05 \x01(\bR\tisAwaited\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\tR\x04site\"b\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\x12\x1f\n" +
+	"\vsplit_count\x18\n" +
+	" \x01(\rR\n" +
+	"splitCount\"b\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1464,7 +1497,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"RouteTable\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.genpin.v1.ReplicaRouteR\breplicas\"\x1d\n" +
-	"\x1bGetCoordinatorStatusRequest\"\x80\x05\n" +
+	"\x1bGetCoordinatorStatusRequest\"\xbb\x05\n" +
 	"\x11CoordinatorStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12,\n" +
 	"\x05group\x18\x02 \x01(\v2\x16.genpin.v1.GroupStatusR\x05group\x128\n" +
@@ -1479,7 +1512,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x05moves\x18\x15 \x03(\v2\x14.genpin.v1.ShardMoveR\x05moves\x12+\n" +
 	"\x11placement_version\x18\x16 \x01(\x04R\x10placementVersion\x120\n" +
 	"\asources\x18\x1e \x03(\v2\x16.genpin.v1.SourceStateR\asources\x12<\n" +
-	"\rsite_progress\x18\x1f \x03(\v2\x17.genpin.v1.SiteProgressR\fsiteProgress\"\xd7\x01\n" +
+	"\rsite_progress\x18\x1f \x03(\v2\x17.genpin.v1.SiteProgressR\fsiteProgress\x129\n" +
+	"\fstore_shards\x18( \x03(\v2\x16.genpin.v1.StoreShardsR\vstoreShards\"\xd7\x01\n" +
 	"\fSiteProgress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x128\n" +
 	"\n" +
@@ -1546,6 +1580,7 @@ var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(*HostStatus)(nil),                  // 21: genpin.v1.HostStatus
 	(*ShardMove)(nil),                   // 22: genpin.v1.ShardMove
 	(*SourceState)(nil),                 // 23: genpin.v1.SourceState
+	(*StoreShards)(nil),                 // 24: genpin.v1.StoreShards
 }
 var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.ReplicaReport.identity:type_name -> genpin.v1.ReplicaIdentity
@@ -1572,23 +1607,24 @@ var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	22, // 21: genpin.v1.CoordinatorStatus.moves:type_name -> genpin.v1.ShardMove
 	23, // 22: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
 	13, // 23: genpin.v1.CoordinatorStatus.site_progress:type_name -> genpin.v1.SiteProgress
-	17, // 24: genpin.v1.SiteProgress.round_trip:type_name -> google.protobuf.Duration
-	17, // 25: genpin.v1.SiteProgress.lag:type_name -> google.protobuf.Duration
-	1,  // 26: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
-	17, // 27: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
-	1,  // 28: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
-	5,  // 29: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
-	8,  // 30: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
-	11, // 31: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
-	3,  // 32: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
-	6,  // 33: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
-	9,  // 34: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
-	12, // 35: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 24: genpin.v1.CoordinatorStatus.store_shards:type_name -> genpin.v1.StoreShards
+	17, // 25: genpin.v1.SiteProgress.round_trip:type_name -> google.protobuf.Duration
+	17, // 26: genpin.v1.SiteProgress.lag:type_name -> google.protobuf.Duration
+	1,  // 27: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
+	17, // 28: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
+	1,  // 29: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
+	5,  // 30: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
+	8,  // 31: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
+	11, // 32: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
+	3,  // 33: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
+	6,  // 34: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
+	9,  // 35: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
+	12, // 36: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
+	33, // [33:37] is the sub-list for method output_type
+	29, // [29:33] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_coordinator_proto_init() }

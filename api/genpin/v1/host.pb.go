@@ -30,7 +30,13 @@ type HostReport struct {
 	// The placement_version of the latest directive that the host has carried out.
 	PlacementVersion uint64 `protobuf:"varint,3,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// Every shard that the host holds, ascending.
-	Shards        []*ShardReport `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardReport `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
+	// The most splits of the store that the host knows of.
+	SplitCount uint32 `protobuf:"varint,10,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	// Set in the first report of a call, unless the host runs a store adapter.
+	CanSplit bool `protobuf:"varint,11,opt,name=can_split,json=canSplit,proto3" json:"can_split,omitempty"`
+	// Why the host lacks the space to divide its largest shard, or empty.
+	SplitObstacle string `protobuf:"bytes,12,opt,name=split_obstacle,json=splitObstacle,proto3" json:"split_obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,10 +99,33 @@ func (x *HostReport) GetShards() []*ShardReport {
 	return nil
 }
 
+func (x *HostReport) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
+}
+
+func (x *HostReport) GetCanSplit() bool {
+	if x != nil {
+		return x.CanSplit
+	}
+	return false
+}
+
+func (x *HostReport) GetSplitObstacle() string {
+	if x != nil {
+		return x.SplitObstacle
+	}
+	return ""
+}
+
 type ShardReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Report        *ReplicaReport         `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Report *ReplicaReport         `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// That of shard. It is below the host's until that has divided the shard. The shards of a report share no key.
+	SplitCount    uint32 `protobuf:"varint,10,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -145,11 +174,20 @@ func (x *ShardReport) GetReport() *ReplicaReport {
 	return nil
 }
 
+func (x *ShardReport) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
+}
+
 type HostDirective struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	PlacementVersion uint64                 `protobuf:"varint,1,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
 	// The shards that the host has reported, and those that it must add.
-	Shards        []*ShardDirective `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardDirective `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	// That of shards. The host divides each of its shards that has a lower one.
+	SplitCount    uint32 `protobuf:"varint,10,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -196,6 +234,13 @@ func (x *HostDirective) GetShards() []*ShardDirective {
 		return x.Shards
 	}
 	return nil
+}
+
+func (x *HostDirective) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
 }
 
 type ShardDirective struct {
@@ -264,29 +309,41 @@ var File_genpin_v1_host_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x14genpin/v1/host.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\x1a\x19genpin/v1/placement.proto\"\xce\x01\n" +
+	"\x14genpin/v1/host.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\x1a\x19genpin/v1/placement.proto\"\xb3\x02\n" +
 	"\n" +
 	"HostReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12+\n" +
 	"\x11configured_shards\x18\x02 \x03(\rR\x10configuredShards\x12+\n" +
 	"\x11placement_version\x18\x03 \x01(\x04R\x10placementVersion\x12.\n" +
-	"\x06shards\x18\x04 \x03(\v2\x16.genpin.v1.ShardReportR\x06shards\"U\n" +
+	"\x06shards\x18\x04 \x03(\v2\x16.genpin.v1.ShardReportR\x06shards\x12\x1f\n" +
+	"\vsplit_count\x18\n" +
+	" \x01(\rR\n" +
+	"splitCount\x12\x1b\n" +
+	"\tcan_split\x18\v \x01(\bR\bcanSplit\x12%\n" +
+	"\x0esplit_obstacle\x18\f \x01(\tR\rsplitObstacle\"v\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
-	"\x06report\x18\x02 \x01(\v2\x18.genpin.v1.ReplicaReportR\x06report\"o\n" +
+	"\x06report\x18\x02 \x01(\v2\x18.genpin.v1.ReplicaReportR\x06report\x12\x1f\n" +
+	"\vsplit_count\x18\n" +
+	" \x01(\rR\n" +
+	"splitCount\"\x90\x01\n" +
 	"\rHostDirective\x12+\n" +
 	"\x11placement_version\x18\x01 \x01(\x04R\x10placementVersion\x121\n" +
-	"\x06shards\x18\x02 \x03(\v2\x19.genpin.v1.ShardDirectiveR\x06shards\"\x82\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x19.genpin.v1.ShardDirectiveR\x06shards\x12\x1f\n" +
+	"\vsplit_count\x18\n" +
+	" \x01(\rR\n" +
+	"splitCount\"\x82\x01\n" +
 	"\x0eShardDirective\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x129\n" +
 	"\tdirective\x18\x02 \x01(\v2\x1b.genpin.v1.ReplicaDirectiveR\tdirective\x12\x1f\n" +
 	"\vis_released\x18\x03 \x01(\bR\n" +
 	"isReleased2X\n" +
 	"\vHostService\x12I\n" +
-	"\x12ReportHostProgress\x12\x15.genpin.v1.HostReport\x1a\x18.genpin.v1.HostDirective(\x010\x012]\n" +
+	"\x12ReportHostProgress\x12\x15.genpin.v1.HostReport\x1a\x18.genpin.v1.HostDirective(\x010\x012\xab\x01\n" +
 	"\x10PlacementService\x12I\n" +
 	"\n" +
-	"MoveShards\x12\x1c.genpin.v1.MoveShardsRequest\x1a\x1d.genpin.v1.MoveShardsResponseB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"MoveShards\x12\x1c.genpin.v1.MoveShardsRequest\x1a\x1d.genpin.v1.MoveShardsResponse\x12L\n" +
+	"\vSplitShards\x12\x1d.genpin.v1.SplitShardsRequest\x1a\x1e.genpin.v1.SplitShardsResponseB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_host_proto_rawDescOnce sync.Once
@@ -302,31 +359,35 @@ func file_genpin_v1_host_proto_rawDescGZIP() []byte {
 
 var file_genpin_v1_host_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_genpin_v1_host_proto_goTypes = []any{
-	(*HostReport)(nil),         // 0: genpin.v1.HostReport
-	(*ShardReport)(nil),        // 1: genpin.v1.ShardReport
-	(*HostDirective)(nil),      // 2: genpin.v1.HostDirective
-	(*ShardDirective)(nil),     // 3: genpin.v1.ShardDirective
-	(*ReplicaIdentity)(nil),    // 4: genpin.v1.ReplicaIdentity
-	(*ReplicaReport)(nil),      // 5: genpin.v1.ReplicaReport
-	(*ReplicaDirective)(nil),   // 6: genpin.v1.ReplicaDirective
-	(*MoveShardsRequest)(nil),  // 7: genpin.v1.MoveShardsRequest
-	(*MoveShardsResponse)(nil), // 8: genpin.v1.MoveShardsResponse
+	(*HostReport)(nil),          // 0: genpin.v1.HostReport
+	(*ShardReport)(nil),         // 1: genpin.v1.ShardReport
+	(*HostDirective)(nil),       // 2: genpin.v1.HostDirective
+	(*ShardDirective)(nil),      // 3: genpin.v1.ShardDirective
+	(*ReplicaIdentity)(nil),     // 4: genpin.v1.ReplicaIdentity
+	(*ReplicaReport)(nil),       // 5: genpin.v1.ReplicaReport
+	(*ReplicaDirective)(nil),    // 6: genpin.v1.ReplicaDirective
+	(*MoveShardsRequest)(nil),   // 7: genpin.v1.MoveShardsRequest
+	(*SplitShardsRequest)(nil),  // 8: genpin.v1.SplitShardsRequest
+	(*MoveShardsResponse)(nil),  // 9: genpin.v1.MoveShardsResponse
+	(*SplitShardsResponse)(nil), // 10: genpin.v1.SplitShardsResponse
 }
 var file_genpin_v1_host_proto_depIdxs = []int32{
-	4, // 0: genpin.v1.HostReport.identity:type_name -> genpin.v1.ReplicaIdentity
-	1, // 1: genpin.v1.HostReport.shards:type_name -> genpin.v1.ShardReport
-	5, // 2: genpin.v1.ShardReport.report:type_name -> genpin.v1.ReplicaReport
-	3, // 3: genpin.v1.HostDirective.shards:type_name -> genpin.v1.ShardDirective
-	6, // 4: genpin.v1.ShardDirective.directive:type_name -> genpin.v1.ReplicaDirective
-	0, // 5: genpin.v1.HostService.ReportHostProgress:input_type -> genpin.v1.HostReport
-	7, // 6: genpin.v1.PlacementService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
-	2, // 7: genpin.v1.HostService.ReportHostProgress:output_type -> genpin.v1.HostDirective
-	8, // 8: genpin.v1.PlacementService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	4,  // 0: genpin.v1.HostReport.identity:type_name -> genpin.v1.ReplicaIdentity
+	1,  // 1: genpin.v1.HostReport.shards:type_name -> genpin.v1.ShardReport
+	5,  // 2: genpin.v1.ShardReport.report:type_name -> genpin.v1.ReplicaReport
+	3,  // 3: genpin.v1.HostDirective.shards:type_name -> genpin.v1.ShardDirective
+	6,  // 4: genpin.v1.ShardDirective.directive:type_name -> genpin.v1.ReplicaDirective
+	0,  // 5: genpin.v1.HostService.ReportHostProgress:input_type -> genpin.v1.HostReport
+	7,  // 6: genpin.v1.PlacementService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
+	8,  // 7: genpin.v1.PlacementService.SplitShards:input_type -> genpin.v1.SplitShardsRequest
+	2,  // 8: genpin.v1.HostService.ReportHostProgress:output_type -> genpin.v1.HostDirective
+	9,  // 9: genpin.v1.PlacementService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	10, // 10: genpin.v1.PlacementService.SplitShards:output_type -> genpin.v1.SplitShardsResponse
+	8,  // [8:11] is the sub-list for method output_type
+	5,  // [5:8] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_host_proto_init() }

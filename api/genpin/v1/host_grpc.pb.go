@@ -125,7 +125,8 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
-	PlacementService_MoveShards_FullMethodName = "/genpin.v1.PlacementService/MoveShards"
+	PlacementService_MoveShards_FullMethodName  = "/genpin.v1.PlacementService/MoveShards"
+	PlacementService_SplitShards_FullMethodName = "/genpin.v1.PlacementService/SplitShards"
 )
 
 // PlacementServiceClient is the client API for PlacementService service.
@@ -136,6 +137,8 @@ const (
 type PlacementServiceClient interface {
 	// MoveShards is AdminService.MoveShards.
 	MoveShards(ctx context.Context, in *MoveShardsRequest, opts ...grpc.CallOption) (*MoveShardsResponse, error)
+	// SplitShards is AdminService.SplitShards.
+	SplitShards(ctx context.Context, in *SplitShardsRequest, opts ...grpc.CallOption) (*SplitShardsResponse, error)
 }
 
 type placementServiceClient struct {
@@ -156,6 +159,16 @@ func (c *placementServiceClient) MoveShards(ctx context.Context, in *MoveShardsR
 	return out, nil
 }
 
+func (c *placementServiceClient) SplitShards(ctx context.Context, in *SplitShardsRequest, opts ...grpc.CallOption) (*SplitShardsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SplitShardsResponse)
+	err := c.cc.Invoke(ctx, PlacementService_SplitShards_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PlacementServiceServer is the server API for PlacementService service.
 // All implementations must embed UnimplementedPlacementServiceServer
 // for forward compatibility.
@@ -164,6 +177,8 @@ func (c *placementServiceClient) MoveShards(ctx context.Context, in *MoveShardsR
 type PlacementServiceServer interface {
 	// MoveShards is AdminService.MoveShards.
 	MoveShards(context.Context, *MoveShardsRequest) (*MoveShardsResponse, error)
+	// SplitShards is AdminService.SplitShards.
+	SplitShards(context.Context, *SplitShardsRequest) (*SplitShardsResponse, error)
 	mustEmbedUnimplementedPlacementServiceServer()
 }
 
@@ -176,6 +191,9 @@ type UnimplementedPlacementServiceServer struct{}
 
 func (UnimplementedPlacementServiceServer) MoveShards(context.Context, *MoveShardsRequest) (*MoveShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveShards not implemented")
+}
+func (UnimplementedPlacementServiceServer) SplitShards(context.Context, *SplitShardsRequest) (*SplitShardsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SplitShards not implemented")
 }
 func (UnimplementedPlacementServiceServer) mustEmbedUnimplementedPlacementServiceServer() {}
 func (UnimplementedPlacementServiceServer) testEmbeddedByValue()                          {}
@@ -216,6 +234,24 @@ func _PlacementService_MoveShards_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _PlacementService_SplitShards_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitShardsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServiceServer).SplitShards(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: PlacementService_SplitShards_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServiceServer).SplitShards(ctx, req.(*SplitShardsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // PlacementService_ServiceDesc is the grpc.ServiceDesc for PlacementService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -226,6 +262,10 @@ var PlacementService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "MoveShards",
 			Handler:    _PlacementService_MoveShards_Handler,
+		},
+		{
+			MethodName: "SplitShards",
+			Handler:    _PlacementService_SplitShards_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -11,6 +11,7 @@ http:
     - {selector: genpin.v1.AdminService.OpenCluster, post: /v1/open, body: "*"}
     - {selector: genpin.v1.AdminService.GetStatus, get: /v1/status}
     - {selector: genpin.v1.AdminService.MoveShards, post: /v1/shards/move, body: "*"}
+    - {selector: genpin.v1.AdminService.SplitShards, post: /v1/shards/split, body: "*"}
     - {selector: genpin.v1.AppendService.Append, post: /v1/append, body: "*"}
     - {selector: genpin.v1.AppendService.Erase, post: /v1/erase, body: "*"}
     - {selector: genpin.v1.AppendService.OpenStream, post: /v1/streams/open, body: "*"}

@@ -926,7 +926,9 @@ type SampleRowsRequest struct {
 	Shard uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Limit uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// Return the labels and properties instead of the vector.
-	OnlyLabels    bool `protobuf:"varint,5,opt,name=only_labels,json=onlyLabels,proto3" json:"only_labels,omitempty"`
+	OnlyLabels bool `protobuf:"varint,5,opt,name=only_labels,json=onlyLabels,proto3" json:"only_labels,omitempty"`
+	// That of shard, as in ShardIdentity.
+	SplitCount    uint32 `protobuf:"varint,10,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -994,6 +996,13 @@ func (x *SampleRowsRequest) GetOnlyLabels() bool {
 		return x.OnlyLabels
 	}
 	return false
+}
+
+func (x *SampleRowsRequest) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
 }
 
 type SampleRowsResponse struct {
@@ -1169,14 +1178,17 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"\x0ebuilding_hosts\x18\x03 \x03(\tR\rbuildingHosts\x12\x1a\n" +
 	"\bactivity\x18\x04 \x01(\tR\bactivity\x124\n" +
 	"\x16unfiltered_query_count\x18\x05 \x01(\rR\x14unfilteredQueryCount\x120\n" +
-	"\x14filtered_query_count\x18\x06 \x01(\rR\x12filteredQueryCount\"\x9e\x01\n" +
+	"\x14filtered_query_count\x18\x06 \x01(\rR\x12filteredQueryCount\"\xbf\x01\n" +
 	"\x11SampleRowsRequest\x12(\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x14.genpin.v1.IndexKindR\x04kind\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x1f\n" +
 	"\vonly_labels\x18\x05 \x01(\bR\n" +
-	"onlyLabels\"?\n" +
+	"onlyLabels\x12\x1f\n" +
+	"\vsplit_count\x18\n" +
+	" \x01(\rR\n" +
+	"splitCount\"?\n" +
 	"\x12SampleRowsResponse\x12)\n" +
 	"\x04rows\x18\x01 \x03(\v2\x15.genpin.v1.SampledRowR\x04rows\"\x82\x01\n" +
 	"\n" +

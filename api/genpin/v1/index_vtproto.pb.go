@@ -738,6 +738,11 @@ func (m *SampleRowsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SplitCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SplitCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.OnlyLabels {
 		i--
 		if m.OnlyLabels {
@@ -1169,6 +1174,9 @@ func (m *SampleRowsRequest) SizeVT() (n int) {
 	}
 	if m.OnlyLabels {
 		n += 2
+	}
+	if m.SplitCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SplitCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2979,6 +2987,25 @@ func (m *SampleRowsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyLabels = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
+			}
+			m.SplitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5007,6 +5034,25 @@ func (m *SampleRowsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyLabels = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
+			}
+			m.SplitCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SplitCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

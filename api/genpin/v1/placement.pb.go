@@ -34,6 +34,8 @@ const (
 	ShardMovePhase_SHARD_MOVE_PHASE_KEEPING ShardMovePhase = 4
 	// Gateways are no longer routed to the host, which is about to delete the shard.
 	ShardMovePhase_SHARD_MOVE_PHASE_RELEASING ShardMovePhase = 5
+	// The host serves the shard from the one that contained it before a split, which it has yet to divide.
+	ShardMovePhase_SHARD_MOVE_PHASE_SPLITTING ShardMovePhase = 6
 )
 
 // Enum value maps for ShardMovePhase.
@@ -45,6 +47,7 @@ var (
 		3: "SHARD_MOVE_PHASE_CATCHING_UP",
 		4: "SHARD_MOVE_PHASE_KEEPING",
 		5: "SHARD_MOVE_PHASE_RELEASING",
+		6: "SHARD_MOVE_PHASE_SPLITTING",
 	}
 	ShardMovePhase_value = map[string]int32{
 		"SHARD_MOVE_PHASE_UNSPECIFIED": 0,
@@ -53,6 +56,7 @@ var (
 		"SHARD_MOVE_PHASE_CATCHING_UP": 3,
 		"SHARD_MOVE_PHASE_KEEPING":     4,
 		"SHARD_MOVE_PHASE_RELEASING":   5,
+		"SHARD_MOVE_PHASE_SPLITTING":   6,
 	}
 )
 
@@ -299,6 +303,183 @@ func (x *PlacementChange) GetTo() []string {
 	return nil
 }
 
+// SplitShardsRequest divides each shard i of a store into 2i and 2i + 1, on the same hosts. Repeating it changes nothing more.
+type SplitShardsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	// Twice the store's number of shards.
+	ShardCount uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// Check the request without making the change.
+	DryRun        bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitShardsRequest) Reset() {
+	*x = SplitShardsRequest{}
+	mi := &file_genpin_v1_placement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitShardsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitShardsRequest) ProtoMessage() {}
+
+func (x *SplitShardsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_placement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitShardsRequest.ProtoReflect.Descriptor instead.
+func (*SplitShardsRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SplitShardsRequest) GetStore() Store {
+	if x != nil {
+		return x.Store
+	}
+	return Store_STORE_UNSPECIFIED
+}
+
+func (x *SplitShardsRequest) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *SplitShardsRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+// SplitShardsResponse is sent once the split is committed. CoordinatorStatus.moves then shows the progress.
+type SplitShardsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitShardsResponse) Reset() {
+	*x = SplitShardsResponse{}
+	mi := &file_genpin_v1_placement_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitShardsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitShardsResponse) ProtoMessage() {}
+
+func (x *SplitShardsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_placement_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitShardsResponse.ProtoReflect.Descriptor instead.
+func (*SplitShardsResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SplitShardsResponse) GetStore() Store {
+	if x != nil {
+		return x.Store
+	}
+	return Store_STORE_UNSPECIFIED
+}
+
+func (x *SplitShardsResponse) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+// StoreShards is the number of shards of a store: that of the cluster file, doubled split_count times.
+type StoreShards struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Store         Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	ShardCount    uint32                 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	SplitCount    uint32                 `protobuf:"varint,3,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreShards) Reset() {
+	*x = StoreShards{}
+	mi := &file_genpin_v1_placement_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreShards) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreShards) ProtoMessage() {}
+
+func (x *StoreShards) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_placement_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreShards.ProtoReflect.Descriptor instead.
+func (*StoreShards) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *StoreShards) GetStore() Store {
+	if x != nil {
+		return x.Store
+	}
+	return Store_STORE_UNSPECIFIED
+}
+
+func (x *StoreShards) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *StoreShards) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
+}
+
 // ShardMove is a difference between the placement and what a host holds.
 type ShardMove struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -310,14 +491,16 @@ type ShardMove struct {
 	CopiedBytes uint64 `protobuf:"varint,5,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	TotalBytes  uint64 `protobuf:"varint,6,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// While keeping: the hosts that are not ready. Empty if no other host is to hold the shard.
-	AwaitedNodes  []string `protobuf:"bytes,7,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	AwaitedNodes []string `protobuf:"bytes,7,rep,name=awaited_nodes,json=awaitedNodes,proto3" json:"awaited_nodes,omitempty"`
+	// While splitting: why the host cannot go on, or empty.
+	Obstacle      string `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardMove) Reset() {
 	*x = ShardMove{}
-	mi := &file_genpin_v1_placement_proto_msgTypes[3]
+	mi := &file_genpin_v1_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +512,7 @@ func (x *ShardMove) String() string {
 func (*ShardMove) ProtoMessage() {}
 
 func (x *ShardMove) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_placement_proto_msgTypes[3]
+	mi := &file_genpin_v1_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +525,7 @@ func (x *ShardMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardMove.ProtoReflect.Descriptor instead.
 func (*ShardMove) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{3}
+	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardMove) GetStore() Store {
@@ -394,6 +577,13 @@ func (x *ShardMove) GetAwaitedNodes() []string {
 	return nil
 }
 
+func (x *ShardMove) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 // HostStatus describes a store process that reports to the coordinator.
 type HostStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -411,7 +601,7 @@ type HostStatus struct {
 
 func (x *HostStatus) Reset() {
 	*x = HostStatus{}
-	mi := &file_genpin_v1_placement_proto_msgTypes[4]
+	mi := &file_genpin_v1_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +613,7 @@ func (x *HostStatus) String() string {
 func (*HostStatus) ProtoMessage() {}
 
 func (x *HostStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_placement_proto_msgTypes[4]
+	mi := &file_genpin_v1_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +626,7 @@ func (x *HostStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostStatus.ProtoReflect.Descriptor instead.
 func (*HostStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{4}
+	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *HostStatus) GetNode() string {
@@ -488,14 +678,16 @@ type Placement struct {
 	Version uint64                    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Hosts   map[string]*HostPlacement `protobuf:"bytes,2,rep,name=hosts,proto3" json:"hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The configured shards of hosts that a leader's cluster file lacked or described otherwise. They override no host's own file.
-	AddedHosts    map[string]*HostPlacement `protobuf:"bytes,3,rep,name=added_hosts,json=addedHosts,proto3" json:"added_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	AddedHosts map[string]*HostPlacement `protobuf:"bytes,3,rep,name=added_hosts,json=addedHosts,proto3" json:"added_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// By the number of the Store. The shards in hosts have these split counts, and those in added_hosts have none.
+	SplitCounts   map[int32]uint32 `protobuf:"bytes,4,rep,name=split_counts,json=splitCounts,proto3" json:"split_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_genpin_v1_placement_proto_msgTypes[5]
+	mi := &file_genpin_v1_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +699,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_placement_proto_msgTypes[5]
+	mi := &file_genpin_v1_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +712,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{5}
+	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Placement) GetVersion() uint64 {
@@ -544,6 +736,13 @@ func (x *Placement) GetAddedHosts() map[string]*HostPlacement {
 	return nil
 }
 
+func (x *Placement) GetSplitCounts() map[int32]uint32 {
+	if x != nil {
+		return x.SplitCounts
+	}
+	return nil
+}
+
 type HostPlacement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
@@ -556,7 +755,7 @@ type HostPlacement struct {
 
 func (x *HostPlacement) Reset() {
 	*x = HostPlacement{}
-	mi := &file_genpin_v1_placement_proto_msgTypes[6]
+	mi := &file_genpin_v1_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +767,7 @@ func (x *HostPlacement) String() string {
 func (*HostPlacement) ProtoMessage() {}
 
 func (x *HostPlacement) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_placement_proto_msgTypes[6]
+	mi := &file_genpin_v1_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +780,7 @@ func (x *HostPlacement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostPlacement.ProtoReflect.Descriptor instead.
 func (*HostPlacement) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{6}
+	return file_genpin_v1_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *HostPlacement) GetStore() Store {
@@ -624,7 +823,22 @@ const file_genpin_v1_placement_proto_rawDesc = "" +
 	"\x0fPlacementChange\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x03(\tR\x04from\x12\x0e\n" +
-	"\x02to\x18\x03 \x03(\tR\x02to\"\xf7\x01\n" +
+	"\x02to\x18\x03 \x03(\tR\x02to\"v\n" +
+	"\x12SplitShardsRequest\x12&\n" +
+	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12\x17\n" +
+	"\adry_run\x18\x03 \x01(\bR\x06dryRun\"^\n" +
+	"\x13SplitShardsResponse\x12&\n" +
+	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\"w\n" +
+	"\vStoreShards\x12&\n" +
+	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12\x1f\n" +
+	"\vsplit_count\x18\x03 \x01(\rR\n" +
+	"splitCount\"\x93\x02\n" +
 	"\tShardMove\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x12\n" +
@@ -633,7 +847,8 @@ const file_genpin_v1_placement_proto_rawDesc = "" +
 	"\fcopied_bytes\x18\x05 \x01(\x04R\vcopiedBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x06 \x01(\x04R\n" +
 	"totalBytes\x12#\n" +
-	"\rawaited_nodes\x18\a \x03(\tR\fawaitedNodes\"\xd2\x01\n" +
+	"\rawaited_nodes\x18\a \x03(\tR\fawaitedNodes\x12\x1a\n" +
+	"\bobstacle\x18\b \x01(\tR\bobstacle\"\xd2\x01\n" +
 	"\n" +
 	"HostStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12&\n" +
@@ -643,31 +858,36 @@ const file_genpin_v1_placement_proto_rawDesc = "" +
 	"is_drained\x18\x04 \x01(\bR\tisDrained\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x122\n" +
-	"\x15operations_per_second\x18\x06 \x01(\x01R\x13operationsPerSecond\"\xd0\x02\n" +
+	"\x15operations_per_second\x18\x06 \x01(\x01R\x13operationsPerSecond\"\xda\x03\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x1f.genpin.v1.Placement.HostsEntryR\x05hosts\x12E\n" +
 	"\vadded_hosts\x18\x03 \x03(\v2$.genpin.v1.Placement.AddedHostsEntryR\n" +
-	"addedHosts\x1aR\n" +
+	"addedHosts\x12H\n" +
+	"\fsplit_counts\x18\x04 \x03(\v2%.genpin.v1.Placement.SplitCountsEntryR\vsplitCounts\x1aR\n" +
 	"\n" +
 	"HostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
 	"\x05value\x18\x02 \x01(\v2\x18.genpin.v1.HostPlacementR\x05value:\x028\x01\x1aW\n" +
 	"\x0fAddedHostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
-	"\x05value\x18\x02 \x01(\v2\x18.genpin.v1.HostPlacementR\x05value:\x028\x01\"n\n" +
+	"\x05value\x18\x02 \x01(\v2\x18.genpin.v1.HostPlacementR\x05value:\x028\x01\x1a>\n" +
+	"\x10SplitCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x05R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"n\n" +
 	"\rHostPlacement\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x16\n" +
 	"\x06shards\x18\x02 \x03(\rR\x06shards\x12\x1d\n" +
 	"\n" +
-	"is_drained\x18\x03 \x01(\bR\tisDrained*\xd2\x01\n" +
+	"is_drained\x18\x03 \x01(\bR\tisDrained*\xf2\x01\n" +
 	"\x0eShardMovePhase\x12 \n" +
 	"\x1cSHARD_MOVE_PHASE_UNSPECIFIED\x10\x00\x12 \n" +
 	"\x1cSHARD_MOVE_PHASE_UNREACHABLE\x10\x01\x12\x1c\n" +
 	"\x18SHARD_MOVE_PHASE_COPYING\x10\x02\x12 \n" +
 	"\x1cSHARD_MOVE_PHASE_CATCHING_UP\x10\x03\x12\x1c\n" +
 	"\x18SHARD_MOVE_PHASE_KEEPING\x10\x04\x12\x1e\n" +
-	"\x1aSHARD_MOVE_PHASE_RELEASING\x10\x05B2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"\x1aSHARD_MOVE_PHASE_RELEASING\x10\x05\x12\x1e\n" +
+	"\x1aSHARD_MOVE_PHASE_SPLITTING\x10\x06B2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_placement_proto_rawDescOnce sync.Once
@@ -682,37 +902,45 @@ func file_genpin_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_genpin_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_genpin_v1_placement_proto_goTypes = []any{
-	(ShardMovePhase)(0),        // 0: genpin.v1.ShardMovePhase
-	(*MoveShardsRequest)(nil),  // 1: genpin.v1.MoveShardsRequest
-	(*MoveShardsResponse)(nil), // 2: genpin.v1.MoveShardsResponse
-	(*PlacementChange)(nil),    // 3: genpin.v1.PlacementChange
-	(*ShardMove)(nil),          // 4: genpin.v1.ShardMove
-	(*HostStatus)(nil),         // 5: genpin.v1.HostStatus
-	(*Placement)(nil),          // 6: genpin.v1.Placement
-	(*HostPlacement)(nil),      // 7: genpin.v1.HostPlacement
-	nil,                        // 8: genpin.v1.Placement.HostsEntry
-	nil,                        // 9: genpin.v1.Placement.AddedHostsEntry
-	(Store)(0),                 // 10: genpin.v1.Store
+	(ShardMovePhase)(0),         // 0: genpin.v1.ShardMovePhase
+	(*MoveShardsRequest)(nil),   // 1: genpin.v1.MoveShardsRequest
+	(*MoveShardsResponse)(nil),  // 2: genpin.v1.MoveShardsResponse
+	(*PlacementChange)(nil),     // 3: genpin.v1.PlacementChange
+	(*SplitShardsRequest)(nil),  // 4: genpin.v1.SplitShardsRequest
+	(*SplitShardsResponse)(nil), // 5: genpin.v1.SplitShardsResponse
+	(*StoreShards)(nil),         // 6: genpin.v1.StoreShards
+	(*ShardMove)(nil),           // 7: genpin.v1.ShardMove
+	(*HostStatus)(nil),          // 8: genpin.v1.HostStatus
+	(*Placement)(nil),           // 9: genpin.v1.Placement
+	(*HostPlacement)(nil),       // 10: genpin.v1.HostPlacement
+	nil,                         // 11: genpin.v1.Placement.HostsEntry
+	nil,                         // 12: genpin.v1.Placement.AddedHostsEntry
+	nil,                         // 13: genpin.v1.Placement.SplitCountsEntry
+	(Store)(0),                  // 14: genpin.v1.Store
 }
 var file_genpin_v1_placement_proto_depIdxs = []int32{
-	10, // 0: genpin.v1.MoveShardsRequest.rebalanced_store:type_name -> genpin.v1.Store
-	10, // 1: genpin.v1.MoveShardsResponse.store:type_name -> genpin.v1.Store
+	14, // 0: genpin.v1.MoveShardsRequest.rebalanced_store:type_name -> genpin.v1.Store
+	14, // 1: genpin.v1.MoveShardsResponse.store:type_name -> genpin.v1.Store
 	3,  // 2: genpin.v1.MoveShardsResponse.changes:type_name -> genpin.v1.PlacementChange
-	10, // 3: genpin.v1.ShardMove.store:type_name -> genpin.v1.Store
-	0,  // 4: genpin.v1.ShardMove.phase:type_name -> genpin.v1.ShardMovePhase
-	10, // 5: genpin.v1.HostStatus.store:type_name -> genpin.v1.Store
-	8,  // 6: genpin.v1.Placement.hosts:type_name -> genpin.v1.Placement.HostsEntry
-	9,  // 7: genpin.v1.Placement.added_hosts:type_name -> genpin.v1.Placement.AddedHostsEntry
-	10, // 8: genpin.v1.HostPlacement.store:type_name -> genpin.v1.Store
-	7,  // 9: genpin.v1.Placement.HostsEntry.value:type_name -> genpin.v1.HostPlacement
-	7,  // 10: genpin.v1.Placement.AddedHostsEntry.value:type_name -> genpin.v1.HostPlacement
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	14, // 3: genpin.v1.SplitShardsRequest.store:type_name -> genpin.v1.Store
+	14, // 4: genpin.v1.SplitShardsResponse.store:type_name -> genpin.v1.Store
+	14, // 5: genpin.v1.StoreShards.store:type_name -> genpin.v1.Store
+	14, // 6: genpin.v1.ShardMove.store:type_name -> genpin.v1.Store
+	0,  // 7: genpin.v1.ShardMove.phase:type_name -> genpin.v1.ShardMovePhase
+	14, // 8: genpin.v1.HostStatus.store:type_name -> genpin.v1.Store
+	11, // 9: genpin.v1.Placement.hosts:type_name -> genpin.v1.Placement.HostsEntry
+	12, // 10: genpin.v1.Placement.added_hosts:type_name -> genpin.v1.Placement.AddedHostsEntry
+	13, // 11: genpin.v1.Placement.split_counts:type_name -> genpin.v1.Placement.SplitCountsEntry
+	14, // 12: genpin.v1.HostPlacement.store:type_name -> genpin.v1.Store
+	10, // 13: genpin.v1.Placement.HostsEntry.value:type_name -> genpin.v1.HostPlacement
+	10, // 14: genpin.v1.Placement.AddedHostsEntry.value:type_name -> genpin.v1.HostPlacement
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_placement_proto_init() }
@@ -727,7 +955,7 @@ func file_genpin_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_placement_proto_rawDesc), len(file_genpin_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

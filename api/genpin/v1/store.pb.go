@@ -61,7 +61,9 @@ func (*ListShardsRequest) Descriptor() ([]byte, []int) {
 type ListShardsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The shards that the replica answers reads for, ascending.
-	Shards        []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Shards []uint32 `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	// That of each of shards, as in ShardIdentity. Empty if the store has never been split.
+	SplitCounts   []uint32 `protobuf:"varint,2,rep,packed,name=split_counts,json=splitCounts,proto3" json:"split_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,6 +101,13 @@ func (*ListShardsResponse) Descriptor() ([]byte, []int) {
 func (x *ListShardsResponse) GetShards() []uint32 {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ListShardsResponse) GetSplitCounts() []uint32 {
+	if x != nil {
+		return x.SplitCounts
 	}
 	return nil
 }
@@ -1128,7 +1137,9 @@ type SearchQuery struct {
 	// Only the index controller sets it.
 	Trial *SearchTrial `protobuf:"bytes,12,opt,name=trial,proto3" json:"trial,omitempty"`
 	// Instead of vector: ranks by BM25. Only the built-in engines can.
-	Text          string `protobuf:"bytes,13,opt,name=text,proto3" json:"text,omitempty"`
+	Text string `protobuf:"bytes,13,opt,name=text,proto3" json:"text,omitempty"`
+	// That of shards, as in ShardIdentity.
+	SplitCount    uint32 `protobuf:"varint,20,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1252,6 +1263,13 @@ func (x *SearchQuery) GetText() string {
 		return x.Text
 	}
 	return ""
+}
+
+func (x *SearchQuery) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
 }
 
 // KeywordWeights are the corpus statistics by which a text has ranked. The gateway scores own documents with them.
@@ -1730,9 +1748,10 @@ var File_genpin_v1_store_proto protoreflect.FileDescriptor
 const file_genpin_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"\x15genpin/v1/store.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x14genpin/v1/read.proto\x1a\x1cgoogle/protobuf/struct.proto\"\x13\n" +
-	"\x11ListShardsRequest\",\n" +
+	"\x11ListShardsRequest\"O\n" +
 	"\x12ListShardsResponse\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\"\xd9\x01\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12!\n" +
+	"\fsplit_counts\x18\x02 \x03(\rR\vsplitCounts\"\xd9\x01\n" +
 	"\x10StoreReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
@@ -1828,7 +1847,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x12scanned_through_id\x18\n" +
 	" \x01(\fR\x10scannedThroughId\x12#\n" +
 	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
-	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xcd\x03\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xee\x03\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1846,7 +1865,9 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"vectorName\x12\x14\n" +
 	"\x05exact\x18\v \x01(\bR\x05exact\x12,\n" +
 	"\x05trial\x18\f \x01(\v2\x16.genpin.v1.SearchTrialR\x05trial\x12\x12\n" +
-	"\x04text\x18\r \x01(\tR\x04text\"M\n" +
+	"\x04text\x18\r \x01(\tR\x04text\x12\x1f\n" +
+	"\vsplit_count\x18\x14 \x01(\rR\n" +
+	"splitCount\"M\n" +
 	"\x0eKeywordWeights\x12%\n" +
 	"\x0eaverage_length\x18\x01 \x01(\x02R\raverageLength\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x02R\x05terms\"J\n" +
