@@ -90,6 +90,18 @@ func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, 
 	return callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)
 }
 
+// BeginReplacement is BeginBackfill for a backfill of the feature store that replaces all rows of group. Its chunks are
+// hidden until EndBackfill finishes it. From that generation on, the group has only their rows.
+func (c *Client) BeginReplacement(ctx context.Context, group, name string) (*genpinv1.BackfillState, error) {
+	request := &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_FEATURE, Name: name, ReplacedGroup: group}
+	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)
+	if err == nil && state.ReplacedGroup != group {
+		return nil, apierror.NewInvalidField("replaced_group", group,
+			"the outbox has begun backfill %q without it; cancel that, and finish the upgrade", name)
+	}
+	return state, err
+}
+
 // StageBackfillChunk returns once chunk is durable and bound to a generation, which takes as long as the store is behind.
 // It retries through failovers. Concurrent calls may send chunks ahead.
 // After an error that wraps ErrOutcomeUnknown, an attempt may still be staged, so chunk.Sequence must not be given to other events.

@@ -111,16 +111,22 @@ func (b *Builder) AddMutation(shard int, mutation *genpinv1.Mutation) error {
 	if missingCount := shard + 1 - len(b.sections); missingCount > 0 {
 		b.sections = append(b.sections, make([][]byte, missingCount)...)
 	}
-	section, size := b.sections[shard], mutation.SizeVT()
-	if len(section) == 0 {
+	if len(b.sections[shard]) == 0 {
 		b.usedShards = append(b.usedShards, uint32(shard))
 	}
-	section = protowire.AppendVarint(protowire.AppendTag(section, storewire.ListMutations, protowire.BytesType), uint64(size))
-	section = slices.Grow(section, size)[:len(section)+size]
+	section, err := AppendMutation(b.sections[shard], mutation)
 	b.bodyLength += len(section) - len(b.sections[shard])
 	b.sections[shard] = section
-	_, err := mutation.MarshalToSizedBufferVT(section)
 	return err
+}
+
+// AppendMutation appends mutation to an encoded MutationList.
+func AppendMutation(list []byte, mutation *genpinv1.Mutation) ([]byte, error) {
+	size := mutation.SizeVT()
+	list = protowire.AppendVarint(protowire.AppendTag(list, storewire.ListMutations, protowire.BytesType), uint64(size))
+	list = slices.Grow(list, size)[:len(list)+size]
+	_, err := mutation.MarshalToSizedBufferVT(list)
+	return list, err
 }
 
 // IterateSections yields each shard with the encoded MutationList of its added mutations.

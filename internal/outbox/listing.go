@@ -39,18 +39,19 @@ func (s *listingService) ListItems(request *genpinv1.ListItemsRequest, call grpc
 		return apierror.NewInvalidField("min_generation", request.MinGeneration, "the newest generation is %d", head.Generation)
 	}
 	lister := itemLister{shard: s.newShardIdentity(request.Store, request.Shard), onlyInvalid: request.OnlyInvalid, send: call.Send}
-	scanner := shardScanner{node: s.node, cuts: s.cuts, shard: lister.shard, visit: lister.addRow}
+	scanner := shardScanner{node: s.node, cuts: s.cuts, shard: lister.shard}
+	scanner.visit = func(version storekit.Version) error { return lister.addRow(scanner.schema, version) }
 	if err := scanner.scanRows(call.Context(), max(request.MinGeneration, 1)); err != nil {
 		return err
 	}
 	return lister.sendItems()
 }
 
-// scanGraphShard is a backfill.ScanShard.
-func (s *listingService) scanGraphShard(
-	ctx context.Context, shard uint32, minGeneration uint64, visit func(storekit.Version) error,
+// scanShard is a backfill.ScanShard.
+func (s *listingService) scanShard(
+	ctx context.Context, store genpinv1.Store, shard uint32, minGeneration uint64, visit func(storekit.Version) error,
 ) error {
-	scanner := shardScanner{node: s.node, cuts: s.cuts, shard: s.newShardIdentity(genpinv1.Store_STORE_GRAPH, shard), visit: visit}
+	scanner := shardScanner{node: s.node, cuts: s.cuts, shard: s.newShardIdentity(store, shard), visit: visit}
 	return scanner.scanRows(ctx, minGeneration)
 }
 
@@ -71,8 +72,16 @@ type itemLister struct {
 	marks []*genpinv1.MarkInvalid
 }
 
-// addRow lists the item of a row. A reverse edge or an index row is none, because no producer can write or delete it.
-func (l *itemLister) addRow(version storekit.Version) error {
+// addRow lists the item of a row, whose generation has the schema index. A reverse edge, an index row or a row of an
+// inactive slot is none, because no producer can write or delete it.
+func (l *itemLister) addRow(index *schema.Index, version storekit.Version) error {
+	if l.shard.Store == genpinv1.Store_STORE_FEATURE && index.HasHiddenValues {
+		group, isActive := index.FindSlot(version.Subkey)
+		if !isActive {
+			return nil
+		}
+		version.Subkey = version.Subkey[:len(group.Name)]
+	}
 	if l.shard.Store == genpinv1.Store_STORE_GRAPH && schema.IsReverse(version.Subkey) {
 		return nil
 	}

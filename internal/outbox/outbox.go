@@ -169,9 +169,12 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	if groups.sequencer != nil {
 		tasks = append(tasks, groups.sequencer.run, groups.monitorLinks, groups.epochClaimer.run)
 		control.formatRaiser = newFormatRaiser(groups.sequencer)
-		tasks = append(tasks, control.formatRaiser.Run, func(ctx context.Context) error {
-			return backfills.RunReverseBackfills(ctx, n.Logger, appends.scanGraphShard)
-		})
+		tasks = append(tasks, control.formatRaiser.Run)
+		for _, store := range []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH} {
+			tasks = append(tasks, func(ctx context.Context) error {
+				return backfills.RunInternalBackfills(ctx, n.Logger, store, appends.scanShard)
+			})
+		}
 	}
 	return tasks, nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
+	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -26,6 +27,8 @@ type shardScanner struct {
 	// visit gets the newest version of each row.
 	visit func(storekit.Version) error
 
+	// schema is that of the rows' generation. It is set before the first visit.
+	schema *schema.Index
 	// key and subkey identify the row of the previous version.
 	key    []byte
 	subkey []byte
@@ -101,6 +104,7 @@ func (s *shardScanner) readCheckpoint(ctx context.Context, replica *genpinv1.Rep
 	if generation := reader.State.Generation; s.cuts.GetLineage().HasSkipped(generation) {
 		return fmt.Errorf("it has generation %d, which a rollback has discarded", generation)
 	}
+	s.schema = schema.NewIndex(reader.State.GetControl().GetSchema())
 	for {
 		chunk, err := reader.ReadChunk()
 		if errors.Is(err, io.EOF) {

@@ -1324,10 +1324,13 @@ type BackfillRecord struct {
 	EndGeneration      uint64                 `protobuf:"varint,6,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
 	// The generation of the latest BeginBackfill that resumed the backfill, or 0.
 	ResumeGeneration uint64 `protobuf:"varint,7,opt,name=resume_generation,json=resumeGeneration,proto3" json:"resume_generation,omitempty"`
-	// The outbox itself has begun the backfill, to add the reverse edges of the types that were declared before it.
-	AddsReverseEdges bool `protobuf:"varint,8,opt,name=adds_reverse_edges,json=addsReverseEdges,proto3" json:"adds_reverse_edges,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The outbox itself has begun the backfill. In the graph store it adds the reverse edges of the types that were declared
+	// before it. In the feature store it deletes the rows that replacements have left.
+	IsInternal bool `protobuf:"varint,8,opt,name=is_internal,json=isInternal,proto3" json:"is_internal,omitempty"`
+	// As in BeginBackfillRequest.
+	ReplacedGroup string `protobuf:"bytes,9,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackfillRecord) Reset() {
@@ -1409,11 +1412,18 @@ func (x *BackfillRecord) GetResumeGeneration() uint64 {
 	return 0
 }
 
-func (x *BackfillRecord) GetAddsReverseEdges() bool {
+func (x *BackfillRecord) GetIsInternal() bool {
 	if x != nil {
-		return x.AddsReverseEdges
+		return x.IsInternal
 	}
 	return false
+}
+
+func (x *BackfillRecord) GetReplacedGroup() string {
+	if x != nil {
+		return x.ReplacedGroup
+	}
+	return ""
 }
 
 // EntryHeader describes one entry of a partition's log. The leader has validated and deduplicated
@@ -2250,7 +2260,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\asources\x18\x03 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\"V\n" +
 	"\fPartialEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12(\n" +
-	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\xdb\x02\n" +
+	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\xf5\x02\n" +
 	"\x0eBackfillRecord\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2258,8 +2268,10 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x14admitted_event_count\x18\x04 \x01(\x04R\x12admittedEventCount\x12.\n" +
 	"\x05phase\x18\x05 \x01(\x0e2\x18.genpin.v1.BackfillPhaseR\x05phase\x12%\n" +
 	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\x12+\n" +
-	"\x11resume_generation\x18\a \x01(\x04R\x10resumeGeneration\x12,\n" +
-	"\x12adds_reverse_edges\x18\b \x01(\bR\x10addsReverseEdges\"\xb5\x03\n" +
+	"\x11resume_generation\x18\a \x01(\x04R\x10resumeGeneration\x12\x1f\n" +
+	"\vis_internal\x18\b \x01(\bR\n" +
+	"isInternal\x12%\n" +
+	"\x0ereplaced_group\x18\t \x01(\tR\rreplacedGroup\"\xb5\x03\n" +
 	"\vEntryHeader\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1d\n" +

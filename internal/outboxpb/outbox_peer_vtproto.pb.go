@@ -1323,9 +1323,16 @@ func (m *BackfillRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AddsReverseEdges {
+	if len(m.ReplacedGroup) > 0 {
+		i -= len(m.ReplacedGroup)
+		copy(dAtA[i:], m.ReplacedGroup)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReplacedGroup)))
 		i--
-		if m.AddsReverseEdges {
+		dAtA[i] = 0x4a
+	}
+	if m.IsInternal {
+		i--
+		if m.IsInternal {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -2580,8 +2587,12 @@ func (m *BackfillRecord) SizeVT() (n int) {
 	if m.ResumeGeneration != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeGeneration))
 	}
-	if m.AddsReverseEdges {
+	if m.IsInternal {
 		n += 2
+	}
+	l = len(m.ReplacedGroup)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6033,7 +6044,7 @@ func (m *BackfillRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddsReverseEdges", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInternal", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -6050,7 +6061,39 @@ func (m *BackfillRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.AddsReverseEdges = bool(v != 0)
+			m.IsInternal = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedGroup", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedGroup = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11197,7 +11240,7 @@ func (m *BackfillRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AddsReverseEdges", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInternal", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11214,7 +11257,43 @@ func (m *BackfillRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.AddsReverseEdges = bool(v != 0)
+			m.IsInternal = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedGroup", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ReplacedGroup = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

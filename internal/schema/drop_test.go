@@ -19,7 +19,7 @@ func newSchemaWithDrops(t *testing.T) *genpinv1.Schema {
 	reduced, err := Drop(extended, request, 7)
 	require.NoError(t, err)
 	require.Equal(t, extended.Version+1, reduced.Version)
-	require.False(t, NewIndex(extended).HasDrops, "Drop must not modify its argument")
+	require.False(t, NewIndex(extended).HasHiddenValues, "Drop must not modify its argument")
 	repeated, err := Drop(reduced, request, 8)
 	require.NoError(t, err)
 	require.Equal(t, reduced.String(), repeated.String())

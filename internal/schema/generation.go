@@ -73,12 +73,13 @@ func Project(newest *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 	if GetGeneration(newest) <= generation {
 		return newest
 	}
-	projected := ReopenReverseEdges(newest, generation)
+	projected := ReopenInternalBackfills(newest, generation)
 	projected.ChangeGenerations = slices.DeleteFunc(projected.ChangeGenerations, func(change uint64) bool { return change > generation })
 	projected.Version -= uint64(len(newest.ChangeGenerations) - len(projected.ChangeGenerations))
 	projected.FeatureGroups = removeLater(projected.FeatureGroups, generation)
 	for _, group := range projected.FeatureGroups {
 		group.Columns = removeLater(group.Columns, generation)
+		projectReplacements(group, generation)
 		if group.EndGeneration > generation {
 			group.EndGeneration = 0
 		}

@@ -97,9 +97,11 @@ func CompleteReverseEdges(schema *genpinv1.Schema, beginGeneration, generation u
 	return isChanged
 }
 
-// ReopenReverseEdges returns a copy of schema in which the types that became complete after generation are incomplete.
-func ReopenReverseEdges(schema *genpinv1.Schema, generation uint64) *genpinv1.Schema {
+// ReopenInternalBackfills returns a copy of schema in which the backfills of reverse edges, and the sweeps, that ended
+// after generation are due again.
+func ReopenInternalBackfills(schema *genpinv1.Schema, generation uint64) *genpinv1.Schema {
 	reopened := proto.CloneOf(schema)
+	reopenSweeps(reopened, generation)
 	for _, edgeType := range reopened.ReversibleEdgeTypes {
 		if edgeType.CompleteGeneration > generation {
 			edgeType.CompleteGeneration = 0

@@ -4,6 +4,7 @@ package schema
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -20,12 +21,12 @@ type Index struct {
 	Schema *genpinv1.Schema
 	// Generation is GetGeneration of Schema.
 	Generation uint64
-	// HasDrops is set if a group or a column has been dropped.
-	HasDrops   bool
-	groups     map[string]*Group
-	edgeTypes  declaredNames
-	labels     declaredNames
-	uniqueKeys declaredNames
+	// HasHiddenValues is set if a group or a column has been dropped, or a group replaced.
+	HasHiddenValues bool
+	groups          map[string]*Group
+	edgeTypes       declaredNames
+	labels          declaredNames
+	uniqueKeys      declaredNames
 	// vectors has the default vector under the empty name.
 	vectors map[string]*Vector
 }
@@ -35,6 +36,7 @@ type Group struct {
 	*genpinv1.FeatureGroupSchema
 	columnIndexes  map[string]int
 	droppedIndexes []int
+	usesSecondSlot bool
 }
 
 // NewIndex indexes schema, which may be nil and must not change afterwards.
@@ -60,7 +62,9 @@ func NewIndex(schema *genpinv1.Schema) *Index {
 			}
 		}
 		index.groups[group.Name] = indexed
-		index.HasDrops = index.HasDrops || indexed.IsDropped() || indexed.HasDroppedColumns()
+		indexed.usesSecondSlot = UsesSecondSlot(group, math.MaxUint64)
+		hasDrops := indexed.IsDropped() || indexed.HasDroppedColumns()
+		index.HasHiddenValues = index.HasHiddenValues || hasDrops || len(group.Replacements) > 0
 	}
 	return index
 }

@@ -2571,8 +2571,11 @@ type BeginBackfillRequest struct {
 	Name string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Refuses to resume an open backfill that release a358601 began with the name of an ended one.
 	RequireUniqueName bool `protobuf:"varint,3,opt,name=require_unique_name,json=requireUniqueName,proto3" json:"require_unique_name,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Makes the backfill replace this feature group. Its chunks have only events of the group, and are hidden until it
+	// finishes. From its end generation on, the group has only their rows. If it is cancelled or expires, they are deleted.
+	ReplacedGroup string `protobuf:"bytes,4,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginBackfillRequest) Reset() {
@@ -2624,6 +2627,13 @@ func (x *BeginBackfillRequest) GetRequireUniqueName() bool {
 		return x.RequireUniqueName
 	}
 	return false
+}
+
+func (x *BeginBackfillRequest) GetReplacedGroup() string {
+	if x != nil {
+		return x.ReplacedGroup
+	}
+	return ""
 }
 
 type BackfillChunk struct {
@@ -2818,7 +2828,9 @@ type BackfillState struct {
 	SessionToken  string `protobuf:"bytes,10,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	// Identifies the backfill together with begin_generation, which starts again in a cluster that is created anew under its id.
 	// Not set in status.
-	HistoryId     uint64 `protobuf:"varint,11,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"varint,11,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// As in BeginBackfillRequest. Release 1f8b8a7 ignores that field, and leaves this one empty.
+	ReplacedGroup string `protobuf:"bytes,12,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2928,6 +2940,13 @@ func (x *BackfillState) GetHistoryId() uint64 {
 		return x.HistoryId
 	}
 	return 0
+}
+
+func (x *BackfillState) GetReplacedGroup() string {
+	if x != nil {
+		return x.ReplacedGroup
+	}
+	return ""
 }
 
 var File_genpin_v1_append_proto protoreflect.FileDescriptor
@@ -3128,11 +3147,12 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\x12?\n" +
 	"\x0emax_source_lag\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x0f \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12?\n" +
-	"\x1cis_source_checkpoint_omitted\x18\x10 \x01(\bR\x19isSourceCheckpointOmitted\"\x82\x01\n" +
+	"\x1cis_source_checkpoint_omitted\x18\x10 \x01(\bR\x19isSourceCheckpointOmitted\"\xa9\x01\n" +
 	"\x14BeginBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
-	"\x13require_unique_name\x18\x03 \x01(\bR\x11requireUniqueName\"\xbe\x02\n" +
+	"\x13require_unique_name\x18\x03 \x01(\bR\x11requireUniqueName\x12%\n" +
+	"\x0ereplaced_group\x18\x04 \x01(\tR\rreplacedGroup\"\xbe\x02\n" +
 	"\rBackfillChunk\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12)\n" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x1a\n" +
@@ -3149,7 +3169,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xbf\x03\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xe6\x03\n" +
 	"\rBackfillState\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -3163,7 +3183,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\rsession_token\x18\n" +
 	" \x01(\tR\fsessionToken\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\v \x01(\x04R\thistoryId*\x9f\x01\n" +
+	"history_id\x18\v \x01(\x04R\thistoryId\x12%\n" +
+	"\x0ereplaced_group\x18\f \x01(\tR\rreplacedGroup*\x9f\x01\n" +
 	"\rBackfillPhase\x12\x1e\n" +
 	"\x1aBACKFILL_PHASE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13BACKFILL_PHASE_OPEN\x10\x01\x12\x1b\n" +

@@ -765,6 +765,8 @@ type FeatureGroupSchema struct {
 	FirstGeneration uint64    `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
 	// The generation that dropped the group, or 0.
 	EndGeneration uint64 `protobuf:"varint,4,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	// Every backfill that has had the group as its replaced_group, oldest first. A request cannot set it.
+	Replacements  []*GroupReplacement `protobuf:"bytes,5,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,77 @@ func (x *FeatureGroupSchema) GetEndGeneration() uint64 {
 	return 0
 }
 
+func (x *FeatureGroupSchema) GetReplacements() []*GroupReplacement {
+	if x != nil {
+		return x.Replacements
+	}
+	return nil
+}
+
+// GroupReplacement is one attempt to replace all rows of a feature group.
+type GroupReplacement struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The begin generation of the backfill.
+	FirstGeneration uint64 `protobuf:"varint,1,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
+	// The first generation that has the new rows, or 0 unless the backfill has finished.
+	SwitchGeneration uint64 `protobuf:"varint,2,opt,name=switch_generation,json=switchGeneration,proto3" json:"switch_generation,omitempty"`
+	// The generation from which the stores lack the rows that were replaced or abandoned, or 0.
+	SweepGeneration uint64 `protobuf:"varint,3,opt,name=sweep_generation,json=sweepGeneration,proto3" json:"sweep_generation,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GroupReplacement) Reset() {
+	*x = GroupReplacement{}
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupReplacement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupReplacement) ProtoMessage() {}
+
+func (x *GroupReplacement) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupReplacement.ProtoReflect.Descriptor instead.
+func (*GroupReplacement) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GroupReplacement) GetFirstGeneration() uint64 {
+	if x != nil {
+		return x.FirstGeneration
+	}
+	return 0
+}
+
+func (x *GroupReplacement) GetSwitchGeneration() uint64 {
+	if x != nil {
+		return x.SwitchGeneration
+	}
+	return 0
+}
+
+func (x *GroupReplacement) GetSweepGeneration() uint64 {
+	if x != nil {
+		return x.SweepGeneration
+	}
+	return 0
+}
+
 type Column struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -841,7 +914,7 @@ type Column struct {
 
 func (x *Column) Reset() {
 	*x = Column{}
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +926,7 @@ func (x *Column) String() string {
 func (*Column) ProtoMessage() {}
 
 func (x *Column) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[9]
+	mi := &file_genpin_v1_common_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +939,7 @@ func (x *Column) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Column.ProtoReflect.Descriptor instead.
 func (*Column) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Column) GetName() string {
@@ -913,7 +986,7 @@ type DocumentSchema struct {
 
 func (x *DocumentSchema) Reset() {
 	*x = DocumentSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +998,7 @@ func (x *DocumentSchema) String() string {
 func (*DocumentSchema) ProtoMessage() {}
 
 func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[10]
+	mi := &file_genpin_v1_common_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1011,7 @@ func (x *DocumentSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentSchema.ProtoReflect.Descriptor instead.
 func (*DocumentSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DocumentSchema) GetDimension() uint32 {
@@ -1002,7 +1075,7 @@ type VectorSchema struct {
 
 func (x *VectorSchema) Reset() {
 	*x = VectorSchema{}
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1087,7 @@ func (x *VectorSchema) String() string {
 func (*VectorSchema) ProtoMessage() {}
 
 func (x *VectorSchema) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[11]
+	mi := &file_genpin_v1_common_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1100,7 @@ func (x *VectorSchema) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VectorSchema.ProtoReflect.Descriptor instead.
 func (*VectorSchema) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *VectorSchema) GetName() string {
@@ -1089,7 +1162,7 @@ type RecallChange struct {
 
 func (x *RecallChange) Reset() {
 	*x = RecallChange{}
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1174,7 @@ func (x *RecallChange) String() string {
 func (*RecallChange) ProtoMessage() {}
 
 func (x *RecallChange) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[12]
+	mi := &file_genpin_v1_common_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1187,7 @@ func (x *RecallChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallChange.ProtoReflect.Descriptor instead.
 func (*RecallChange) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RecallChange) GetRecall() float64 {
@@ -1144,7 +1217,7 @@ type DropFromSchemaRequest struct {
 
 func (x *DropFromSchemaRequest) Reset() {
 	*x = DropFromSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1229,7 @@ func (x *DropFromSchemaRequest) String() string {
 func (*DropFromSchemaRequest) ProtoMessage() {}
 
 func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[13]
+	mi := &file_genpin_v1_common_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1242,7 @@ func (x *DropFromSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropFromSchemaRequest.ProtoReflect.Descriptor instead.
 func (*DropFromSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DropFromSchemaRequest) GetFeatureGroups() []string {
@@ -1210,7 +1283,7 @@ type ColumnReference struct {
 
 func (x *ColumnReference) Reset() {
 	*x = ColumnReference{}
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1295,7 @@ func (x *ColumnReference) String() string {
 func (*ColumnReference) ProtoMessage() {}
 
 func (x *ColumnReference) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[14]
+	mi := &file_genpin_v1_common_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1308,7 @@ func (x *ColumnReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ColumnReference.ProtoReflect.Descriptor instead.
 func (*ColumnReference) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{14}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ColumnReference) GetGroup() string {
@@ -1267,7 +1340,7 @@ type GetSchemaRequest struct {
 
 func (x *GetSchemaRequest) Reset() {
 	*x = GetSchemaRequest{}
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1352,7 @@ func (x *GetSchemaRequest) String() string {
 func (*GetSchemaRequest) ProtoMessage() {}
 
 func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[15]
+	mi := &file_genpin_v1_common_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1365,7 @@ func (x *GetSchemaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSchemaRequest.ProtoReflect.Descriptor instead.
 func (*GetSchemaRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{15}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetSchemaRequest) GetGeneration() uint64 {
@@ -1327,7 +1400,7 @@ type PublicationBlocker struct {
 
 func (x *PublicationBlocker) Reset() {
 	*x = PublicationBlocker{}
-	mi := &file_genpin_v1_common_proto_msgTypes[16]
+	mi := &file_genpin_v1_common_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1412,7 @@ func (x *PublicationBlocker) String() string {
 func (*PublicationBlocker) ProtoMessage() {}
 
 func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[16]
+	mi := &file_genpin_v1_common_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1425,7 @@ func (x *PublicationBlocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PublicationBlocker.ProtoReflect.Descriptor instead.
 func (*PublicationBlocker) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{16}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PublicationBlocker) GetStore() Store {
@@ -1405,7 +1478,7 @@ type WriteSet struct {
 
 func (x *WriteSet) Reset() {
 	*x = WriteSet{}
-	mi := &file_genpin_v1_common_proto_msgTypes[17]
+	mi := &file_genpin_v1_common_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1490,7 @@ func (x *WriteSet) String() string {
 func (*WriteSet) ProtoMessage() {}
 
 func (x *WriteSet) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[17]
+	mi := &file_genpin_v1_common_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1503,7 @@ func (x *WriteSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteSet.ProtoReflect.Descriptor instead.
 func (*WriteSet) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{17}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WriteSet) GetFeatureGroups() []string {
@@ -1486,7 +1559,7 @@ type SourceState struct {
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[18]
+	mi := &file_genpin_v1_common_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1571,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[18]
+	mi := &file_genpin_v1_common_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1584,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{18}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1566,7 +1639,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[19]
+	mi := &file_genpin_v1_common_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1651,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[19]
+	mi := &file_genpin_v1_common_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1664,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1653,12 +1726,17 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"properties\x12\x14\n" +
 	"\x05cause\x18\x04 \x01(\tR\x05cause\x12)\n" +
 	"\x10first_generation\x18\x05 \x01(\x04R\x0ffirstGeneration\x12%\n" +
-	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\"\xa7\x01\n" +
+	"\x0eend_generation\x18\x06 \x01(\x04R\rendGeneration\"\xe8\x01\n" +
 	"\x12FeatureGroupSchema\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\acolumns\x18\x02 \x03(\v2\x11.genpin.v1.ColumnR\acolumns\x12)\n" +
 	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x12%\n" +
-	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\"\x99\x01\n" +
+	"\x0eend_generation\x18\x04 \x01(\x04R\rendGeneration\x12?\n" +
+	"\freplacements\x18\x05 \x03(\v2\x1b.genpin.v1.GroupReplacementR\freplacements\"\x95\x01\n" +
+	"\x10GroupReplacement\x12)\n" +
+	"\x10first_generation\x18\x01 \x01(\x04R\x0ffirstGeneration\x12+\n" +
+	"\x11switch_generation\x18\x02 \x01(\x04R\x10switchGeneration\x12)\n" +
+	"\x10sweep_generation\x18\x03 \x01(\x04R\x0fsweepGeneration\"\x99\x01\n" +
 	"\x06Column\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12)\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x15.genpin.v1.ColumnTypeR\x04type\x12)\n" +
@@ -1752,7 +1830,7 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                    // 0: genpin.v1.Store
 	(ColumnType)(0),               // 1: genpin.v1.ColumnType
@@ -1766,48 +1844,50 @@ var file_genpin_v1_common_proto_goTypes = []any{
 	(*LabelSchema)(nil),           // 9: genpin.v1.LabelSchema
 	(*FilterRestriction)(nil),     // 10: genpin.v1.FilterRestriction
 	(*FeatureGroupSchema)(nil),    // 11: genpin.v1.FeatureGroupSchema
-	(*Column)(nil),                // 12: genpin.v1.Column
-	(*DocumentSchema)(nil),        // 13: genpin.v1.DocumentSchema
-	(*VectorSchema)(nil),          // 14: genpin.v1.VectorSchema
-	(*RecallChange)(nil),          // 15: genpin.v1.RecallChange
-	(*DropFromSchemaRequest)(nil), // 16: genpin.v1.DropFromSchemaRequest
-	(*ColumnReference)(nil),       // 17: genpin.v1.ColumnReference
-	(*GetSchemaRequest)(nil),      // 18: genpin.v1.GetSchemaRequest
-	(*PublicationBlocker)(nil),    // 19: genpin.v1.PublicationBlocker
-	(*WriteSet)(nil),              // 20: genpin.v1.WriteSet
-	(*SourceState)(nil),           // 21: genpin.v1.SourceState
-	(*SourceList)(nil),            // 22: genpin.v1.SourceList
-	nil,                           // 23: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil),   // 24: google.protobuf.Duration
+	(*GroupReplacement)(nil),      // 12: genpin.v1.GroupReplacement
+	(*Column)(nil),                // 13: genpin.v1.Column
+	(*DocumentSchema)(nil),        // 14: genpin.v1.DocumentSchema
+	(*VectorSchema)(nil),          // 15: genpin.v1.VectorSchema
+	(*RecallChange)(nil),          // 16: genpin.v1.RecallChange
+	(*DropFromSchemaRequest)(nil), // 17: genpin.v1.DropFromSchemaRequest
+	(*ColumnReference)(nil),       // 18: genpin.v1.ColumnReference
+	(*GetSchemaRequest)(nil),      // 19: genpin.v1.GetSchemaRequest
+	(*PublicationBlocker)(nil),    // 20: genpin.v1.PublicationBlocker
+	(*WriteSet)(nil),              // 21: genpin.v1.WriteSet
+	(*SourceState)(nil),           // 22: genpin.v1.SourceState
+	(*SourceList)(nil),            // 23: genpin.v1.SourceList
+	nil,                           // 24: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	23, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	24, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
 	11, // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
-	13, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
+	14, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
 	10, // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
 	8,  // 4: genpin.v1.Schema.edge_types:type_name -> genpin.v1.EdgeTypeSchema
 	9,  // 5: genpin.v1.Schema.labels:type_name -> genpin.v1.LabelSchema
 	7,  // 6: genpin.v1.Schema.unique_keys:type_name -> genpin.v1.UniqueKeySchema
-	14, // 7: genpin.v1.Schema.vectors:type_name -> genpin.v1.VectorSchema
+	15, // 7: genpin.v1.Schema.vectors:type_name -> genpin.v1.VectorSchema
 	5,  // 8: genpin.v1.Schema.keywords:type_name -> genpin.v1.KeywordSchema
 	6,  // 9: genpin.v1.Schema.reversible_edge_types:type_name -> genpin.v1.ReversibleEdgeType
-	12, // 10: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
-	1,  // 11: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
-	2,  // 12: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
-	15, // 13: genpin.v1.DocumentSchema.recall_changes:type_name -> genpin.v1.RecallChange
-	2,  // 14: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
-	15, // 15: genpin.v1.VectorSchema.recall_changes:type_name -> genpin.v1.RecallChange
-	17, // 16: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
-	0,  // 17: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	24, // 18: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	20, // 19: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	24, // 20: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	21, // 21: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	13, // 10: genpin.v1.FeatureGroupSchema.columns:type_name -> genpin.v1.Column
+	12, // 11: genpin.v1.FeatureGroupSchema.replacements:type_name -> genpin.v1.GroupReplacement
+	1,  // 12: genpin.v1.Column.type:type_name -> genpin.v1.ColumnType
+	2,  // 13: genpin.v1.DocumentSchema.metric:type_name -> genpin.v1.Metric
+	16, // 14: genpin.v1.DocumentSchema.recall_changes:type_name -> genpin.v1.RecallChange
+	2,  // 15: genpin.v1.VectorSchema.metric:type_name -> genpin.v1.Metric
+	16, // 16: genpin.v1.VectorSchema.recall_changes:type_name -> genpin.v1.RecallChange
+	18, // 17: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
+	0,  // 18: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
+	25, // 19: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	21, // 20: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	25, // 21: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	22, // 22: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1821,7 +1901,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -369,6 +369,9 @@ func (x *MutationList) GetMutations() []*Mutation {
 //	document  id         empty                      StoredDocument
 //	vector    id         "v", name, 0x00            StoredVector
 //
+// A feature group that has been replaced an odd number of times has the subkey: group name, 0x00. While a backfill replaces
+// a group, its rows have the other of the two subkeys.
+//
 // The key of an own document and of its vectors is 0xff, followed by the owner's id. Their subkeys are "d", id and
 // "v", name, 0x00, id.
 //

@@ -76,6 +76,7 @@ type Workspace struct {
 	vertices walk.Pool
 	// The remaining fields are scratch memory.
 	lookup         storewire.Lookup
+	subkeys        []string
 	walkLookup     storewire.Lookup
 	lookupResult   storewire.LookupResult
 	hitReaders     []storewire.HitReader

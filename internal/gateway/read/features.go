@@ -4,6 +4,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
@@ -39,7 +40,9 @@ func (r *Read) startFeatures() *apierror.Error {
 func (r *Read) requestFeatures(index, byteLimit int) {
 	entity := &r.entities[index]
 	lookup := &r.workspace.lookup
-	*lookup = storewire.Lookup{Key: getBytes(entity.id), Subkeys: r.featureQuery.Groups, ByteLimit: byteLimit}
+	// The schema that says which slot is active is known only once a replica has answered.
+	r.workspace.subkeys = schema.AppendSlots(r.workspace.subkeys[:0], r.featureQuery.Groups)
+	*lookup = storewire.Lookup{Key: getBytes(entity.id), Subkeys: r.workspace.subkeys, ByteLimit: byteLimit}
 	if len(lookup.Subkeys) == 0 {
 		lookup.ScanLimit = limits.MaxFeatureGroups
 		lookup.ScanAfter = entity.lastGroup

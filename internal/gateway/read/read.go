@@ -104,7 +104,8 @@ type Read struct {
 	factory *Factory
 	// schema is that of Generation, once the delivered read has been checked against it.
 	schema *schema.Index
-	// hasDroppedValues is set if the stored rows may have a group or a column that schema has dropped.
+	// hasDroppedValues is set if the stored rows have a group or a column that schema may have dropped, or a slot other
+	// than an active first one.
 	hasDroppedValues bool
 	request
 	attempt

@@ -63,7 +63,7 @@ func (r *Read) Complete() (size int) {
 	return r.getPayloadSize()
 }
 
-// rewriteFeatures removes the dropped groups and columns from r.features, and names the values unless the request is packed.
+// rewriteFeatures removes the dropped groups and columns and the inactive slots from r.features, and names the values unless the request is packed.
 func (r *Read) rewriteFeatures() *apierror.Error {
 	rewriter := rewriterPool.Get().(*featureRewriter)
 	defer rewriterPool.Put(rewriter)
@@ -100,11 +100,11 @@ func (w *featureRewriter) encodeGroups(index *schema.Index, features []byte) err
 	destination := slices.Grow(w.encoded[:0], namedSizeFactor*len(features))
 	for groups := (wire.Reader{Rest: features}); groups.Next(); {
 		stored := decodeStoredGroup(groups.Bytes)
-		group := index.GetGroup(string(stored.name))
+		group, isActive := index.FindSlot(stored.name)
 		if group == nil {
 			return fmt.Errorf("the schema has no feature group %q", stored.name)
 		}
-		if group.IsDropped() {
+		if group.IsDropped() || !isActive {
 			continue
 		}
 		var err error
@@ -114,7 +114,7 @@ func (w *featureRewriter) encodeGroups(index *schema.Index, features []byte) err
 		group.ClearDroppedCells(w.cells)
 		var start, valuesStart int
 		destination, start = wire.BeginField(destination, fieldnumber.GetContextResponseFeatures)
-		destination = wire.AppendBytes(destination, fieldnumber.FeatureGroupName, stored.name)
+		destination = wire.AppendBytes(destination, fieldnumber.FeatureGroupName, group.Name)
 		destination = wire.AppendVarint(destination, fieldnumber.FeatureGroupWrittenGeneration, stored.writtenGeneration)
 		destination, valuesStart = wire.BeginField(destination, w.valuesField)
 		destination = wire.EndField(w.appendValues(destination, group.Columns, w.cells), valuesStart)

@@ -65,22 +65,22 @@ func (r *Read) setSchema(index *schema.Index, refusal *apierror.Error) {
 	if refusal != nil {
 		r.Err = refusal
 	}
-	if r.Err == nil && (index.HasDrops || r.hasFeatureMark) {
+	if r.Err == nil && (index.HasHiddenValues || r.hasFeatureMark) {
 		r.Err = r.inspectFeatures()
 	}
 }
 
-// inspectFeatures returns the error of the first invalid row of a group that is not dropped. It sets hasDroppedValues.
+// inspectFeatures returns the error of the first invalid row that is not hidden. It sets hasDroppedValues.
 func (r *Read) inspectFeatures() *apierror.Error {
 	for groups := (wire.Reader{Rest: r.features}); groups.Next(); {
 		stored := decodeStoredGroup(groups.Bytes)
-		group := r.schema.GetGroup(string(stored.name))
+		group, isActive := r.schema.FindSlot(stored.name)
 		switch {
-		case group != nil && group.IsDropped():
+		case group != nil && (group.IsDropped() || !isActive):
 			r.hasDroppedValues = true
 		case storewire.IsMark(stored.packedRow):
 			return schema.NewInvalidItemError(stored.packedRow, stored.writtenGeneration)
-		case group != nil && group.HasDroppedColumns():
+		case group != nil && (group.HasDroppedColumns() || len(stored.name) != len(group.Name)):
 			r.hasDroppedValues = true
 		}
 	}
@@ -137,7 +137,7 @@ func (r *Read) hasUnknownColumns(index *schema.Index) bool {
 	}
 	for groups := (wire.Reader{Rest: r.features}); groups.Next(); {
 		stored := decodeStoredGroup(groups.Bytes)
-		group := index.GetGroup(string(stored.name))
+		group, _ := index.FindSlot(stored.name)
 		if group == nil || row.GetColumnCount(stored.packedRow) > uint64(len(group.Columns)) {
 			return true
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -57,6 +58,9 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 	encoder := ingest.AcquireEncoder(s.config.Layout)
 	defer encoder.Release()
 	err = s.config.Admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.EncodeChunk(rules, chunk) })
+	if err == nil && backfill.ReplacedGroup != "" {
+		err = checkReplacedGroup(chunk, backfill.ReplacedGroup)
+	}
 	if err == nil && chunk.LiveStream != "" {
 		err = s.checkLiveStream(ctx, chunk)
 	}
@@ -85,6 +89,17 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 	}
 	s.config.Faults.Reach("outbox.before_chunk_acknowledgement")
 	return s.completeState(sequencer.NewBackfillState(backfill, staged)), nil
+}
+
+// checkReplacedGroup refuses a chunk with an event that is not of group.
+func checkReplacedGroup(chunk *genpinv1.BackfillChunk, group string) error {
+	for index, event := range chunk.Events {
+		found := cmp.Or(event.GetPutFeatures().GetGroup(), event.GetDeleteFeatures().GetGroup(), event.GetMarkInvalid().GetItem().GetGroup())
+		if found != group {
+			return apierror.NewInvalidField(fmt.Sprintf("events[%d]", index), found, "expected an event of the replaced group %q", group)
+		}
+	}
+	return nil
 }
 
 // checkLiveStream returns STREAM_BEHIND unless a committed cut covers the chunk's source checkpoint.

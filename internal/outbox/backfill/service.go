@@ -24,7 +24,7 @@ func (s *Service) BeginBackfill(ctx context.Context, request *genpinv1.BeginBack
 		return nil, err
 	}
 	state, _, err := router.CallUnary(ctx, s.config.SequencerRoute, request, func() (*genpinv1.BackfillState, error) {
-		s.waitForReverseBackfill(ctx, request.Store)
+		s.waitForInternalBackfill(ctx, request.Store)
 		head, err := s.config.Sequencer.CommitCommand(ctx, func(draft *sequencer.Draft) error {
 			// No cut is committed while a draft is edited, so the backfill cannot end between this check and BeginBackfill.
 			// The first release let an open backfill have the name of an ended one, and such a backfill can be resumed.
@@ -40,7 +40,7 @@ func (s *Service) BeginBackfill(ctx context.Context, request *genpinv1.BeginBack
 			if err := s.config.Admission.CheckSets(); err != nil {
 				return err
 			}
-			err := draft.BeginBackfill(request.Store, request.Name)
+			err := draft.BeginBackfill(request.Store, request.Name, request.ReplacedGroup)
 			s.config.Sequencer.UpdatePausedStores(draft)
 			return err
 		})

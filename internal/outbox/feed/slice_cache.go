@@ -186,7 +186,10 @@ func (c *sliceCache) splitEntries(cuts []*outboxpb.Cut) ([]*generationSlices, er
 	// The head never goes backwards, so its schema contains that of every cut that has been read.
 	newestSchema := c.config.Cuts.GetHead().SchemaIndex.Schema
 	for i, cut := range cuts {
-		var err error
+		err := assignFeatureSlots(sections[i], c.config.Layout, newestSchema, cut)
+		if err != nil {
+			return nil, err
+		}
 		if sections[i], err = appendReverseEdges(sections[i], c.config.Layout, newestSchema, cut); err != nil {
 			return nil, err
 		}

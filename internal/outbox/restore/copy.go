@@ -79,7 +79,7 @@ func (c *copier) createManifest(ctx context.Context) (*outboxpb.RestoreManifest,
 	if c.plan.generation > c.archives.consistentGeneration {
 		manifest.ConsistentGeneration = c.archives.consistentGeneration
 		// A later backfill of reverse edges may lack chunks, or edges whose deletes are lost.
-		manifest.Genesis.Schema = schema.ReopenReverseEdges(c.schema, manifest.ConsistentGeneration)
+		manifest.Genesis.Schema = schema.ReopenInternalBackfills(c.schema, manifest.ConsistentGeneration)
 	}
 	storedNames, err := c.source.readBackfillNames(ctx)
 	if err != nil {

@@ -197,7 +197,7 @@ func (d *Draft) AddBulkEntry(next BulkEntry) error {
 		backfill.EndGeneration = d.Cut.Generation
 		d.Cut.EndedBackfills = append(d.Cut.EndedBackfills, NewBackfillState(backfill, next.Record))
 		d.changeControl(store)
-		d.completeReverseEdges(backfill)
+		d.completeBackfill(backfill)
 	}
 	d.setBackfill(backfill)
 	d.advancePartition(len(d.Cut.Offsets)-1, next.Position)
@@ -217,10 +217,14 @@ func (d *Draft) UpdatePausedStores(limiter *HistoryLimiter) {
 }
 
 // BeginBackfill opens a backfill of store. If one with the same name is open, it records the resumption, which ends its idle time.
-func (d *Draft) BeginBackfill(store genpinv1.Store, name string) error {
+// replacedGroup may be empty.
+func (d *Draft) BeginBackfill(store genpinv1.Store, name, replacedGroup string) error {
 	if current := FindBackfill(d.Cut, store); IsOpen(current) {
 		if err := CheckCallerOwns(current); err != nil {
 			return err
+		}
+		if current.Name == name && replacedGroup != "" && replacedGroup != current.ReplacedGroup {
+			return apierror.NewInvalidField("replaced_group", replacedGroup, "backfill %q began with %q", name, current.ReplacedGroup)
 		}
 		if current.Name == name {
 			resumed := proto.CloneOf(current)
@@ -231,7 +235,15 @@ func (d *Draft) BeginBackfill(store genpinv1.Store, name string) error {
 		return apierror.New(apierror.BackfillConflict, "name is %q, but the %s store has the open backfill %q with begin_generation %d",
 			name, apierror.GetStoreName(store), current.Name, current.BeginGeneration).With(apierror.KeyStore, apierror.GetStoreName(store))
 	}
-	d.setBackfill(&outboxpb.BackfillRecord{Store: store, Name: name, BeginGeneration: d.Cut.Generation, Phase: genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN})
+	if replacedGroup != "" {
+		if err := d.beginReplacement(store, replacedGroup); err != nil {
+			return err
+		}
+	}
+	d.setBackfill(&outboxpb.BackfillRecord{
+		Store: store, Name: name, BeginGeneration: d.Cut.Generation, Phase: genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN,
+		ReplacedGroup: replacedGroup,
+	})
 	d.changeControl(store)
 	return nil
 }

@@ -24,7 +24,7 @@ func TestOnlyAFinishedBackfillCompletesTheTypesBeforeIt(t *testing.T) {
 	}
 	endBackfill := func(phase genpinv1.BackfillPhase) {
 		record := &outboxpb.StreamRecord{
-			Name: partition.GetBulkStreamName(store), Epoch: FindReverseBackfill(draft.Cut).BeginGeneration, Phase: phase,
+			Name: partition.GetBulkStreamName(store), Epoch: FindInternalBackfill(draft.Cut, genpinv1.Store_STORE_GRAPH).BeginGeneration, Phase: phase,
 		}
 		require.NoError(t, draft.AddBulkEntry(BulkEntry{Record: record}))
 		commitDraft()
@@ -39,24 +39,24 @@ func TestOnlyAFinishedBackfillCompletesTheTypesBeforeIt(t *testing.T) {
 	require.Equal(t, apierror.UpgradeIncomplete, apierror.GetReason(declare("early")))
 	draft.RaiseFormat(format.V4)
 	require.NoError(t, declare("early"))
-	draft.BeginReverseBackfill()
+	draft.BeginInternalBackfill(genpinv1.Store_STORE_GRAPH)
 	commitDraft()
 	endBackfill(genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED)
 	require.Equal(t, apierror.ReverseEdgesIncomplete, getReason("early", draft.Cut.Generation))
 
-	draft.BeginReverseBackfill()
+	draft.BeginInternalBackfill(genpinv1.Store_STORE_GRAPH)
 	commitDraft()
 	require.NoError(t, declare("late"))
-	require.False(t, NeedsReverseBackfill(draft.Cut, draft.Schema))
+	require.False(t, NeedsInternalBackfill(draft.Cut, draft.Schema, genpinv1.Store_STORE_GRAPH))
 	endGeneration := draft.Cut.Generation
 	endBackfill(genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED)
 	require.Equal(t, apierror.ReverseEdgesIncomplete, getReason("early", endGeneration-1))
 	require.Empty(t, getReason("early", endGeneration))
 	require.Equal(t, apierror.ReverseEdgesIncomplete, getReason("late", endGeneration))
-	require.True(t, NeedsReverseBackfill(draft.Cut, draft.Schema))
+	require.True(t, NeedsInternalBackfill(draft.Cut, draft.Schema, genpinv1.Store_STORE_GRAPH))
 
-	draft.Schema = schema.ReopenReverseEdges(draft.Schema, endGeneration)
+	draft.Schema = schema.ReopenInternalBackfills(draft.Schema, endGeneration)
 	require.Empty(t, getReason("early", endGeneration))
-	draft.Schema = schema.ReopenReverseEdges(draft.Schema, endGeneration-1)
+	draft.Schema = schema.ReopenInternalBackfills(draft.Schema, endGeneration-1)
 	require.Equal(t, apierror.ReverseEdgesIncomplete, getReason("early", endGeneration))
 }

@@ -34,8 +34,7 @@ func (d *Draft) DropFromSchema(request *genpinv1.DropFromSchemaRequest) error {
 	return err
 }
 
-// setSchema makes changed take effect at the draft's generation, if it has a new version. A draft changes the schema at
-// most once.
+// setSchema makes changed take effect at the draft's generation, if it has a new version.
 func (d *Draft) setSchema(changed *genpinv1.Schema) {
 	if changed.Version == d.Schema.Version {
 		return

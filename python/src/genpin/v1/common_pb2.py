@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import duration_pb2 as google_dot_protobuf_dot_duration__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/common.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\x99\x01\n\x05\x45rror\x12\x0c\n\x04\x63ode\x18\x01 \x01(\r\x12\x0e\n\x06reason\x18\x02 \x01(\t\x12\x0f\n\x07message\x18\x03 \x01(\t\x12\x30\n\x08metadata\x18\x04 \x03(\x0b\x32\x1e.genpin.v1.Error.MetadataEntry\x1a/\n\rMetadataEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\x96\x04\n\x06Schema\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x35\n\x0e\x66\x65\x61ture_groups\x18\x02 \x03(\x0b\x32\x1d.genpin.v1.FeatureGroupSchema\x12,\n\tdocuments\x18\x03 \x01(\x0b\x32\x19.genpin.v1.DocumentSchema\x12\x39\n\x13\x66ilter_restrictions\x18\x04 \x03(\x0b\x32\x1c.genpin.v1.FilterRestriction\x12\x17\n\x0fhead_generation\x18\x05 \x01(\x04\x12\x1a\n\x12\x63hange_generations\x18\x08 \x03(\x04\x12-\n\nedge_types\x18\t \x03(\x0b\x32\x19.genpin.v1.EdgeTypeSchema\x12&\n\x06labels\x18\n \x03(\x0b\x32\x16.genpin.v1.LabelSchema\x12/\n\x0bunique_keys\x18\x0b \x03(\x0b\x32\x1a.genpin.v1.UniqueKeySchema\x12(\n\x07vectors\x18\r \x03(\x0b\x32\x17.genpin.v1.VectorSchema\x12*\n\x08keywords\x18\x0e \x01(\x0b\x32\x18.genpin.v1.KeywordSchema\x12<\n\x15reversible_edge_types\x18\x14 \x03(\x0b\x32\x1d.genpin.v1.ReversibleEdgeTypeJ\x04\x08\x06\x10\x07J\x04\x08\x07\x10\x08\")\n\rKeywordSchema\x12\x18\n\x10\x66irst_generation\x18\x01 \x01(\x04\"Y\n\x12ReversibleEdgeType\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\x12\x1b\n\x13\x63omplete_generation\x18\x03 \x01(\x04\"9\n\x0fUniqueKeySchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"8\n\x0e\x45\x64geTypeSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"5\n\x0bLabelSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"\x88\x01\n\x11\x46ilterRestriction\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0e\n\x06labels\x18\x02 \x03(\t\x12\x12\n\nproperties\x18\x03 \x03(\t\x12\r\n\x05\x63\x61use\x18\x04 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x05 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x06 \x01(\x04\"x\n\x12\x46\x65\x61tureGroupSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x07\x63olumns\x18\x02 \x03(\x0b\x32\x11.genpin.v1.Column\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x04 \x01(\x04\"m\n\x06\x43olumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12#\n\x04type\x18\x02 \x01(\x0e\x32\x15.genpin.v1.ColumnType\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x04 \x01(\x04\"\xb9\x01\n\x0e\x44ocumentSchema\x12\x11\n\tdimension\x18\x01 \x01(\r\x12!\n\x06metric\x18\x02 \x01(\x0e\x32\x11.genpin.v1.Metric\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x04 \x01(\x04\x12\x0e\n\x06recall\x18\x05 \x01(\x01\x12/\n\x0erecall_changes\x18\x06 \x03(\x0b\x32\x17.genpin.v1.RecallChange\"\xc5\x01\n\x0cVectorSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x11\n\tdimension\x18\x02 \x01(\r\x12!\n\x06metric\x18\x03 \x01(\x0e\x32\x11.genpin.v1.Metric\x12\x18\n\x10\x66irst_generation\x18\x04 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x05 \x01(\x04\x12\x0e\n\x06recall\x18\x06 \x01(\x01\x12/\n\x0erecall_changes\x18\x07 \x03(\x0b\x32\x17.genpin.v1.RecallChange\"8\n\x0cRecallChange\x12\x0e\n\x06recall\x18\x01 \x01(\x01\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"\x85\x01\n\x15\x44ropFromSchemaRequest\x12\x16\n\x0e\x66\x65\x61ture_groups\x18\x01 \x03(\t\x12+\n\x07\x63olumns\x18\x02 \x03(\x0b\x32\x1a.genpin.v1.ColumnReference\x12\x0f\n\x07vectors\x18\x05 \x03(\t\x12\x16\n\x0e\x64\x65\x66\x61ult_vector\x18\x06 \x01(\x08\".\n\x0f\x43olumnReference\x12\r\n\x05group\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\"F\n\x10GetSchemaRequest\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12\x12\n\nhistory_id\x18\x02 \x01(\x04J\x04\x08\x03\x10\x04J\x04\x08\x04\x10\x05\"\x7f\n\x12PublicationBlocker\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\r\n\x05shard\x18\x02 \x01(\r\x12\x1a\n\x12\x64urable_generation\x18\x03 \x01(\x04\x12\r\n\x05\x63\x61use\x18\x04 \x01(\t\x12\x0e\n\x06stream\x18\x05 \x01(\t\"m\n\x08WriteSet\x12\x16\n\x0e\x66\x65\x61ture_groups\x18\x01 \x03(\t\x12\x12\n\nedge_types\x18\x02 \x03(\t\x12\r\n\x05nodes\x18\x03 \x01(\x08\x12\x11\n\tdocuments\x18\x04 \x01(\x08\x12\x13\n\x0bunique_keys\x18\x08 \x03(\t\"\xc4\x01\n\x0bSourceState\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0e\n\x06status\x18\x02 \x01(\t\x12\x31\n\x0emax_source_lag\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12&\n\twrite_set\x18\x04 \x01(\x0b\x32\x13.genpin.v1.WriteSet\x12&\n\x03lag\x18\x05 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x12\n\nis_lagging\x18\x06 \x01(\x08\"5\n\nSourceList\x12\'\n\x07sources\x18\x01 \x03(\x0b\x32\x16.genpin.v1.SourceState*V\n\x05Store\x12\x15\n\x11STORE_UNSPECIFIED\x10\x00\x12\x11\n\rSTORE_FEATURE\x10\x01\x12\x0f\n\x0bSTORE_GRAPH\x10\x02\x12\x12\n\x0eSTORE_DOCUMENT\x10\x03*\xa0\x01\n\nColumnType\x12\x1b\n\x17\x43OLUMN_TYPE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x43OLUMN_TYPE_FLOAT32\x10\x01\x12\x17\n\x13\x43OLUMN_TYPE_FLOAT64\x10\x02\x12\x15\n\x11\x43OLUMN_TYPE_INT64\x10\x03\x12\x14\n\x10\x43OLUMN_TYPE_BOOL\x10\x04\x12\x16\n\x12\x43OLUMN_TYPE_STRING\x10\x05*M\n\x06Metric\x12\x16\n\x12METRIC_UNSPECIFIED\x10\x00\x12\x11\n\rMETRIC_COSINE\x10\x01\x12\x18\n\x14METRIC_INNER_PRODUCT\x10\x02\x42\x32Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/common.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\x99\x01\n\x05\x45rror\x12\x0c\n\x04\x63ode\x18\x01 \x01(\r\x12\x0e\n\x06reason\x18\x02 \x01(\t\x12\x0f\n\x07message\x18\x03 \x01(\t\x12\x30\n\x08metadata\x18\x04 \x03(\x0b\x32\x1e.genpin.v1.Error.MetadataEntry\x1a/\n\rMetadataEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\"\x96\x04\n\x06Schema\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x35\n\x0e\x66\x65\x61ture_groups\x18\x02 \x03(\x0b\x32\x1d.genpin.v1.FeatureGroupSchema\x12,\n\tdocuments\x18\x03 \x01(\x0b\x32\x19.genpin.v1.DocumentSchema\x12\x39\n\x13\x66ilter_restrictions\x18\x04 \x03(\x0b\x32\x1c.genpin.v1.FilterRestriction\x12\x17\n\x0fhead_generation\x18\x05 \x01(\x04\x12\x1a\n\x12\x63hange_generations\x18\x08 \x03(\x04\x12-\n\nedge_types\x18\t \x03(\x0b\x32\x19.genpin.v1.EdgeTypeSchema\x12&\n\x06labels\x18\n \x03(\x0b\x32\x16.genpin.v1.LabelSchema\x12/\n\x0bunique_keys\x18\x0b \x03(\x0b\x32\x1a.genpin.v1.UniqueKeySchema\x12(\n\x07vectors\x18\r \x03(\x0b\x32\x17.genpin.v1.VectorSchema\x12*\n\x08keywords\x18\x0e \x01(\x0b\x32\x18.genpin.v1.KeywordSchema\x12<\n\x15reversible_edge_types\x18\x14 \x03(\x0b\x32\x1d.genpin.v1.ReversibleEdgeTypeJ\x04\x08\x06\x10\x07J\x04\x08\x07\x10\x08\")\n\rKeywordSchema\x12\x18\n\x10\x66irst_generation\x18\x01 \x01(\x04\"Y\n\x12ReversibleEdgeType\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\x12\x1b\n\x13\x63omplete_generation\x18\x03 \x01(\x04\"9\n\x0fUniqueKeySchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"8\n\x0e\x45\x64geTypeSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"5\n\x0bLabelSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"\x88\x01\n\x11\x46ilterRestriction\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0e\n\x06labels\x18\x02 \x03(\t\x12\x12\n\nproperties\x18\x03 \x03(\t\x12\r\n\x05\x63\x61use\x18\x04 \x01(\t\x12\x18\n\x10\x66irst_generation\x18\x05 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x06 \x01(\x04\"\xab\x01\n\x12\x46\x65\x61tureGroupSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\"\n\x07\x63olumns\x18\x02 \x03(\x0b\x32\x11.genpin.v1.Column\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x04 \x01(\x04\x12\x31\n\x0creplacements\x18\x05 \x03(\x0b\x32\x1b.genpin.v1.GroupReplacement\"a\n\x10GroupReplacement\x12\x18\n\x10\x66irst_generation\x18\x01 \x01(\x04\x12\x19\n\x11switch_generation\x18\x02 \x01(\x04\x12\x18\n\x10sweep_generation\x18\x03 \x01(\x04\"m\n\x06\x43olumn\x12\x0c\n\x04name\x18\x01 \x01(\t\x12#\n\x04type\x18\x02 \x01(\x0e\x32\x15.genpin.v1.ColumnType\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x04 \x01(\x04\"\xb9\x01\n\x0e\x44ocumentSchema\x12\x11\n\tdimension\x18\x01 \x01(\r\x12!\n\x06metric\x18\x02 \x01(\x0e\x32\x11.genpin.v1.Metric\x12\x18\n\x10\x66irst_generation\x18\x03 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x04 \x01(\x04\x12\x0e\n\x06recall\x18\x05 \x01(\x01\x12/\n\x0erecall_changes\x18\x06 \x03(\x0b\x32\x17.genpin.v1.RecallChange\"\xc5\x01\n\x0cVectorSchema\x12\x0c\n\x04name\x18\x01 \x01(\t\x12\x11\n\tdimension\x18\x02 \x01(\r\x12!\n\x06metric\x18\x03 \x01(\x0e\x32\x11.genpin.v1.Metric\x12\x18\n\x10\x66irst_generation\x18\x04 \x01(\x04\x12\x16\n\x0e\x65nd_generation\x18\x05 \x01(\x04\x12\x0e\n\x06recall\x18\x06 \x01(\x01\x12/\n\x0erecall_changes\x18\x07 \x03(\x0b\x32\x17.genpin.v1.RecallChange\"8\n\x0cRecallChange\x12\x0e\n\x06recall\x18\x01 \x01(\x01\x12\x18\n\x10\x66irst_generation\x18\x02 \x01(\x04\"\x85\x01\n\x15\x44ropFromSchemaRequest\x12\x16\n\x0e\x66\x65\x61ture_groups\x18\x01 \x03(\t\x12+\n\x07\x63olumns\x18\x02 \x03(\x0b\x32\x1a.genpin.v1.ColumnReference\x12\x0f\n\x07vectors\x18\x05 \x03(\t\x12\x16\n\x0e\x64\x65\x66\x61ult_vector\x18\x06 \x01(\x08\".\n\x0f\x43olumnReference\x12\r\n\x05group\x18\x01 \x01(\t\x12\x0c\n\x04name\x18\x02 \x01(\t\"F\n\x10GetSchemaRequest\x12\x12\n\ngeneration\x18\x01 \x01(\x04\x12\x12\n\nhistory_id\x18\x02 \x01(\x04J\x04\x08\x03\x10\x04J\x04\x08\x04\x10\x05\"\x7f\n\x12PublicationBlocker\x12\x1f\n\x05store\x18\x01 \x01(\x0e\x32\x10.genpin.v1.Store\x12\r\n\x05shard\x18\x02 \x01(\r\x12\x1a\n\x12\x64urable_generation\x18\x03 \x01(\x04\x12\r\n\x05\x63\x61use\x18\x04 \x01(\t\x12\x0e\n\x06stream\x18\x05 \x01(\t\"m\n\x08WriteSet\x12\x16\n\x0e\x66\x65\x61ture_groups\x18\x01 \x03(\t\x12\x12\n\nedge_types\x18\x02 \x03(\t\x12\r\n\x05nodes\x18\x03 \x01(\x08\x12\x11\n\tdocuments\x18\x04 \x01(\x08\x12\x13\n\x0bunique_keys\x18\x08 \x03(\t\"\xc4\x01\n\x0bSourceState\x12\x0e\n\x06stream\x18\x01 \x01(\t\x12\x0e\n\x06status\x18\x02 \x01(\t\x12\x31\n\x0emax_source_lag\x18\x03 \x01(\x0b\x32\x19.google.protobuf.Duration\x12&\n\twrite_set\x18\x04 \x01(\x0b\x32\x13.genpin.v1.WriteSet\x12&\n\x03lag\x18\x05 \x01(\x0b\x32\x19.google.protobuf.Duration\x12\x12\n\nis_lagging\x18\x06 \x01(\x08\"5\n\nSourceList\x12\'\n\x07sources\x18\x01 \x03(\x0b\x32\x16.genpin.v1.SourceState*V\n\x05Store\x12\x15\n\x11STORE_UNSPECIFIED\x10\x00\x12\x11\n\rSTORE_FEATURE\x10\x01\x12\x0f\n\x0bSTORE_GRAPH\x10\x02\x12\x12\n\x0eSTORE_DOCUMENT\x10\x03*\xa0\x01\n\nColumnType\x12\x1b\n\x17\x43OLUMN_TYPE_UNSPECIFIED\x10\x00\x12\x17\n\x13\x43OLUMN_TYPE_FLOAT32\x10\x01\x12\x17\n\x13\x43OLUMN_TYPE_FLOAT64\x10\x02\x12\x15\n\x11\x43OLUMN_TYPE_INT64\x10\x03\x12\x14\n\x10\x43OLUMN_TYPE_BOOL\x10\x04\x12\x16\n\x12\x43OLUMN_TYPE_STRING\x10\x05*M\n\x06Metric\x12\x16\n\x12METRIC_UNSPECIFIED\x10\x00\x12\x11\n\rMETRIC_COSINE\x10\x01\x12\x18\n\x14METRIC_INNER_PRODUCT\x10\x02\x42\x32Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -35,12 +35,12 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['DESCRIPTOR']._serialized_options = b'Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1'
   _globals['_ERROR_METADATAENTRY']._loaded_options = None
   _globals['_ERROR_METADATAENTRY']._serialized_options = b'8\001'
-  _globals['_STORE']._serialized_start=2636
-  _globals['_STORE']._serialized_end=2722
-  _globals['_COLUMNTYPE']._serialized_start=2725
-  _globals['_COLUMNTYPE']._serialized_end=2885
-  _globals['_METRIC']._serialized_start=2887
-  _globals['_METRIC']._serialized_end=2964
+  _globals['_STORE']._serialized_start=2787
+  _globals['_STORE']._serialized_end=2873
+  _globals['_COLUMNTYPE']._serialized_start=2876
+  _globals['_COLUMNTYPE']._serialized_end=3036
+  _globals['_METRIC']._serialized_start=3038
+  _globals['_METRIC']._serialized_end=3115
   _globals['_ERROR']._serialized_start=70
   _globals['_ERROR']._serialized_end=223
   _globals['_ERROR_METADATAENTRY']._serialized_start=176
@@ -59,28 +59,30 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_LABELSCHEMA']._serialized_end=1066
   _globals['_FILTERRESTRICTION']._serialized_start=1069
   _globals['_FILTERRESTRICTION']._serialized_end=1205
-  _globals['_FEATUREGROUPSCHEMA']._serialized_start=1207
-  _globals['_FEATUREGROUPSCHEMA']._serialized_end=1327
-  _globals['_COLUMN']._serialized_start=1329
-  _globals['_COLUMN']._serialized_end=1438
-  _globals['_DOCUMENTSCHEMA']._serialized_start=1441
-  _globals['_DOCUMENTSCHEMA']._serialized_end=1626
-  _globals['_VECTORSCHEMA']._serialized_start=1629
-  _globals['_VECTORSCHEMA']._serialized_end=1826
-  _globals['_RECALLCHANGE']._serialized_start=1828
-  _globals['_RECALLCHANGE']._serialized_end=1884
-  _globals['_DROPFROMSCHEMAREQUEST']._serialized_start=1887
-  _globals['_DROPFROMSCHEMAREQUEST']._serialized_end=2020
-  _globals['_COLUMNREFERENCE']._serialized_start=2022
-  _globals['_COLUMNREFERENCE']._serialized_end=2068
-  _globals['_GETSCHEMAREQUEST']._serialized_start=2070
-  _globals['_GETSCHEMAREQUEST']._serialized_end=2140
-  _globals['_PUBLICATIONBLOCKER']._serialized_start=2142
-  _globals['_PUBLICATIONBLOCKER']._serialized_end=2269
-  _globals['_WRITESET']._serialized_start=2271
-  _globals['_WRITESET']._serialized_end=2380
-  _globals['_SOURCESTATE']._serialized_start=2383
-  _globals['_SOURCESTATE']._serialized_end=2579
-  _globals['_SOURCELIST']._serialized_start=2581
-  _globals['_SOURCELIST']._serialized_end=2634
+  _globals['_FEATUREGROUPSCHEMA']._serialized_start=1208
+  _globals['_FEATUREGROUPSCHEMA']._serialized_end=1379
+  _globals['_GROUPREPLACEMENT']._serialized_start=1381
+  _globals['_GROUPREPLACEMENT']._serialized_end=1478
+  _globals['_COLUMN']._serialized_start=1480
+  _globals['_COLUMN']._serialized_end=1589
+  _globals['_DOCUMENTSCHEMA']._serialized_start=1592
+  _globals['_DOCUMENTSCHEMA']._serialized_end=1777
+  _globals['_VECTORSCHEMA']._serialized_start=1780
+  _globals['_VECTORSCHEMA']._serialized_end=1977
+  _globals['_RECALLCHANGE']._serialized_start=1979
+  _globals['_RECALLCHANGE']._serialized_end=2035
+  _globals['_DROPFROMSCHEMAREQUEST']._serialized_start=2038
+  _globals['_DROPFROMSCHEMAREQUEST']._serialized_end=2171
+  _globals['_COLUMNREFERENCE']._serialized_start=2173
+  _globals['_COLUMNREFERENCE']._serialized_end=2219
+  _globals['_GETSCHEMAREQUEST']._serialized_start=2221
+  _globals['_GETSCHEMAREQUEST']._serialized_end=2291
+  _globals['_PUBLICATIONBLOCKER']._serialized_start=2293
+  _globals['_PUBLICATIONBLOCKER']._serialized_end=2420
+  _globals['_WRITESET']._serialized_start=2422
+  _globals['_WRITESET']._serialized_end=2531
+  _globals['_SOURCESTATE']._serialized_start=2534
+  _globals['_SOURCESTATE']._serialized_end=2730
+  _globals['_SOURCELIST']._serialized_start=2732
+  _globals['_SOURCELIST']._serialized_end=2785
 # @@protoc_insertion_point(module_scope)

@@ -149,16 +149,28 @@ class FilterRestriction(_message.Message):
     def __init__(self, stream: _Optional[str] = ..., labels: _Optional[_Iterable[str]] = ..., properties: _Optional[_Iterable[str]] = ..., cause: _Optional[str] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
 
 class FeatureGroupSchema(_message.Message):
-    __slots__ = ("name", "columns", "first_generation", "end_generation")
+    __slots__ = ("name", "columns", "first_generation", "end_generation", "replacements")
     NAME_FIELD_NUMBER: _ClassVar[int]
     COLUMNS_FIELD_NUMBER: _ClassVar[int]
     FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
     END_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    REPLACEMENTS_FIELD_NUMBER: _ClassVar[int]
     name: str
     columns: _containers.RepeatedCompositeFieldContainer[Column]
     first_generation: int
     end_generation: int
-    def __init__(self, name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ...) -> None: ...
+    replacements: _containers.RepeatedCompositeFieldContainer[GroupReplacement]
+    def __init__(self, name: _Optional[str] = ..., columns: _Optional[_Iterable[_Union[Column, _Mapping]]] = ..., first_generation: _Optional[int] = ..., end_generation: _Optional[int] = ..., replacements: _Optional[_Iterable[_Union[GroupReplacement, _Mapping]]] = ...) -> None: ...
+
+class GroupReplacement(_message.Message):
+    __slots__ = ("first_generation", "switch_generation", "sweep_generation")
+    FIRST_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SWITCH_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SWEEP_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    first_generation: int
+    switch_generation: int
+    sweep_generation: int
+    def __init__(self, first_generation: _Optional[int] = ..., switch_generation: _Optional[int] = ..., sweep_generation: _Optional[int] = ...) -> None: ...
 
 class Column(_message.Message):
     __slots__ = ("name", "type", "first_generation", "end_generation")
