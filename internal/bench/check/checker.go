@@ -240,15 +240,11 @@ func (c *Checker) ListReadBackQueries(customerLimit, documentLimit int) []source
 	defer c.modelMutex.Unlock()
 	var queries []source.Query
 	isListed := map[uint32]bool{}
-	// The table's order is that of a hash of the customer.
-	keys := c.model.rows.newest.keys
-	start := rand.IntN(len(keys))
-	for offset := range keys {
-		key := keys[(start+offset)%len(keys)]
+	for key := range c.model.rows.newest.iterateKeys(rand.IntN(stripeCount)) {
 		if len(queries) == customerLimit {
 			break
 		}
-		if key != 0 && !isListed[key.Index()] {
+		if !isListed[key.Index()] {
 			isListed[key.Index()] = true
 			queries = append(queries, source.Query{Customer: key.Index(), HasFeatures: true})
 		}

@@ -49,15 +49,16 @@ func TestHistoryEqualsLinearSearch(t *testing.T) {
 
 func TestEntryTableEqualsMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	table := newEntryTable(initialTableSize)
+	table := newEntryTable()
 	expected := map[source.Key]versionEntry{}
-	for i := range 20 * initialTableSize {
-		key := source.NewKey(source.KindDevice, random.Uint32N(1000), random.IntN(2), random.IntN(8))
+	for i := range 4 * stripeCount * stripeCount {
+		key := source.NewKey(source.KindDevice, random.Uint32N(12_000), random.IntN(2), random.IntN(8))
 		require.Equal(t, expected[key], table.get(key))
 		expected[key] = versionEntry{ordinal: uint32(i + 1)}
 		table.put(key, expected[key])
 	}
 	require.Len(t, expected, table.count)
+	require.Len(t, slices.Collect(table.iterateKeys(7)), table.count)
 }
 
 func TestCountsAnswerOlderThanVersionWindowAsUnchecked(t *testing.T) {

@@ -39,7 +39,7 @@ type versionStore struct {
 	discardedCount uint32
 }
 
-func newVersionStore() *versionStore { return &versionStore{newest: newEntryTable(initialTableSize)} }
+func newVersionStore() *versionStore { return &versionStore{newest: newEntryTable()} }
 
 func newDocumentVersionStore(idCount int) *versionStore {
 	return &versionStore{newestByIndex: make([]versionEntry, idCount)}

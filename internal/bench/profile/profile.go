@@ -24,7 +24,7 @@ var embeddedFiles embed.FS
 
 // Bounds that follow from the width of ids and stamps in package source.
 const (
-	maxCustomerCount     = 99_999_999
+	maxCustomerCount     = 360_000_000
 	maxOwnDocumentCount  = 10
 	maxDocumentCount     = 79_999_999
 	maxDeviceCount       = 6000

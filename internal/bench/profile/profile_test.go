@@ -28,11 +28,11 @@ func writeVectorSet(t *testing.T, documents ...[]float32) string {
 
 func TestEmbeddedProfilesAreValid(t *testing.T) {
 	require.ElementsMatch(t, []string{
-		"assistant", "full", "local", "local-disk", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "sites", "smoke",
+		"assistant", "carrier", "full", "local", "local-disk", "local-per-shard", "local-real", "local-split", "local-wide", "peer", "sites", "smoke",
 	}, ListNames())
 	for _, name := range ListNames() {
 		_, err := Load(name)
-		if name == "local-real" {
+		if name == "local-real" || name == "carrier" {
 			require.ErrorContains(t, err, "expected --set vector_set=PREFIX")
 		} else {
 			require.NoError(t, err)
@@ -92,4 +92,15 @@ func TestLoadNamesInvalidInput(t *testing.T) {
 	}
 	_, err := Load("absent")
 	require.ErrorContains(t, err, `profile is "absent": expected a file or one of assistant, `)
+}
+
+func TestCarrierClusterFileHasTheShardsOfItsProfile(t *testing.T) {
+	p, err := Load("carrier", writeVectorSet(t, []float32{3, 4}))
+	require.NoError(t, err)
+	config, err := cluster.Load("../../../deploy/benchmark/carrier.yaml")
+	require.NoError(t, err)
+	require.True(t, config.InitialLoad)
+	stores := config.Stores
+	require.Equal(t, []int{p.Shape.FeatureShardCount, p.Shape.GraphShardCount, p.Shape.DocumentShardCount},
+		[]int{stores.Feature.ShardCount, stores.Graph.ShardCount, stores.Document.ShardCount})
 }

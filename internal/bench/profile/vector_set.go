@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 
 	"github.com/bilmora/genpin/internal/limits"
 )
@@ -50,6 +51,7 @@ func (s *VectorSet) appendFile(path string) (vectorCount int, err error) {
 		return 0, err
 	}
 	recordBytes := 4 + 4*s.Dimension
+	s.Values = slices.Grow(s.Values, len(content)/4)
 	for ; len(content) > 0; content = content[recordBytes:] {
 		if len(content) < recordBytes || int(binary.LittleEndian.Uint32(content)) != s.Dimension {
 			return 0, fmt.Errorf("%s: vector %d is truncated or does not have dimension %d", path, vectorCount, s.Dimension)

@@ -8,6 +8,7 @@ package source
 import (
 	"fmt"
 	"strconv"
+	"strings"
 )
 
 // Kind is the kind of row that a Key names.
@@ -100,8 +101,15 @@ func (k Key) HasID(id string) bool {
 
 var idPrefixes = [...]byte{KindFeatures: 'c', KindCustomer: 'c', KindContract: 'k', KindDevice: 'v', KindDocument: 'd', KindOwnDocument: 'o'}
 
+// An id has its index as one of leadingDigits, which counts leadingUnit, and seven decimal digits.
+const (
+	leadingDigits = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	leadingUnit   = 10_000_000
+)
+
 func (k Key) appendID(id []byte) []byte {
-	id = appendDigits(append(id, idPrefixes[k.Kind()]), k.Index(), 8)
+	id = append(id, idPrefixes[k.Kind()], leadingDigits[k.Index()/leadingUnit])
+	id = appendDigits(id, k.Index()%leadingUnit, 7)
 	if k.Kind() == KindContract || k.Kind() == KindDevice || k.Kind() == KindOwnDocument {
 		id = appendDigits(append(id, '-'), uint32(k.Ordinal()), 1)
 	}
@@ -131,11 +139,12 @@ func ParseID(kind Kind, id string) (key Key, isValid bool) {
 	case kind == KindDevice || kind == KindContract || kind == KindOwnDocument || len(id) != 9:
 		return 0, false
 	}
-	index := parseDigits(id[1:9])
-	if id[0] != idPrefixes[kind] || min(index, ordinal, device) < 0 {
+	leading := strings.IndexByte(leadingDigits, id[1])
+	index := parseDigits(id[2:9])
+	if id[0] != idPrefixes[kind] || min(leading, index, ordinal, device) < 0 {
 		return 0, false
 	}
-	return NewKey(kind, uint32(index), ordinal, device), true
+	return NewKey(kind, uint32(leading*leadingUnit+index), ordinal, device), true
 }
 
 // parseDigits returns -1 if text has another character.

@@ -20,6 +20,7 @@ func TestParseIDInvertsFormatID(t *testing.T) {
 	for id, key := range map[string]Key{
 		"c00000007": NewKey(KindCustomer, 7, 0, 0), "k99999999-1": NewKey(KindContract, 99_999_999, 1, 0),
 		"v00000120-0-8999": NewKey(KindDevice, 120, 0, 8999), "d00000000": NewKey(KindDocument, 0, 0, 0),
+		"cA0000000": NewKey(KindCustomer, 100_000_000, 0, 0), "kZ9999999-0": NewKey(KindContract, 359_999_999, 0, 0),
 	} {
 		require.Equal(t, id, key.FormatID())
 		parsed, isValid := ParseID(key.Kind(), id)
