@@ -16,8 +16,8 @@ const (
 	// A value of the table is a block's address, with its priority in the bits above.
 	addressMask  = 1<<arena.AddressBits - 1
 	priorityUnit = 1 << arena.AddressBits
-	// A read raises a priority by readPriority, up to maxPriority. See journal/disk-engine.md.
-	readPriority = 8
+	// ReadPriority is what a read adds to a priority, up to maxPriority. See journal/disk-engine.md.
+	ReadPriority = 8
 	maxPriority  = 31
 	// blockOverheadBytes is a block's share of the table, and its header in the arena.
 	blockOverheadBytes = 32
@@ -48,8 +48,8 @@ func New(capacityBytes int64) *Cache { return &Cache{capacityBytes: capacityByte
 func (c *Cache) AppendBlock(buffer []byte, key uint64) (extended []byte, isCached bool) {
 	c.table.Visit(key, func(stored *atomic.Uint64) {
 		value := stored.Load()
-		if value/priorityUnit <= maxPriority-readPriority {
-			stored.Store(value + readPriority*priorityUnit)
+		if value/priorityUnit <= maxPriority-ReadPriority {
+			stored.Store(value + ReadPriority*priorityUnit)
 		}
 		buffer = append(buffer, c.memory.Bytes(arena.Address(value&addressMask))...)
 		isCached = true

@@ -92,10 +92,11 @@ func (r *Reader) releaseRing(released *ring) {
 }
 
 // ReadAll performs requests concurrently, and sets the Err of each. Their files must belong to one file system.
-func (r *Reader) ReadAll(requests []Request) {
+// At most maxBytes are in flight, but at least one request. That bounds what the reads of other calls wait behind.
+func (r *Reader) ReadAll(requests []Request, maxBytes int) {
 	if len(requests) > 0 && requests[0].File.Fd() != vfs.InvalidFd {
 		if acquired := r.acquireRing(); acquired != nil {
-			acquired.readAll(requests)
+			acquired.readAll(requests, computeDepth(requests, maxBytes))
 			r.releaseRing(acquired)
 		}
 	}
@@ -107,11 +108,20 @@ func (r *Reader) ReadAll(requests []Request) {
 		}
 	}
 	if len(remaining) > 0 {
-		preadAll(remaining)
+		preadAll(remaining, computeDepth(requests, maxBytes))
 	}
 }
 
-func preadAll(requests []*Request) {
+// computeDepth returns how many requests of the mean size have maxBytes, but at least 1.
+func computeDepth(requests []Request, maxBytes int) int {
+	totalBytes := 0
+	for index := range requests {
+		totalBytes += len(requests[index].Buffer)
+	}
+	return max(maxBytes*len(requests)/max(totalBytes, 1), 1)
+}
+
+func preadAll(requests []*Request, depth int) {
 	var startedCount atomic.Int64
 	readRemaining := func() {
 		for index := startedCount.Add(1) - 1; index < int64(len(requests)); index = startedCount.Add(1) - 1 {
@@ -123,7 +133,7 @@ func preadAll(requests []*Request) {
 		}
 	}
 	var reading sync.WaitGroup
-	for range min(len(requests), maxPreadCount) - 1 {
+	for range min(len(requests), depth, maxPreadCount) - 1 {
 		reading.Go(readRemaining)
 	}
 	readRemaining()

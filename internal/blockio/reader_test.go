@@ -35,7 +35,7 @@ func TestReadAllReturnsTheFileContents(t *testing.T) {
 					offset := int64(index % pageCount * Alignment)
 					requests[index] = Request{File: file, Offset: offset, Buffer: AllocateBuffer(2 * Alignment)}
 				}
-				reader.ReadAll(requests)
+				reader.ReadAll(requests, requestCount*Alignment)
 				for _, request := range requests {
 					if int(request.Offset)+len(request.Buffer) > len(contents) {
 						assert.ErrorIs(t, request.Err, io.EOF)

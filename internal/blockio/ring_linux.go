@@ -131,17 +131,18 @@ func (r *ring) mapMemory(offset int64, length int) ([]byte, error) {
 	return mapping, err
 }
 
-// readAll sets isComplete of the requests that it has read whole.
-func (r *ring) readAll(requests []Request) {
+// readAll sets isComplete of the requests that it has read whole. At most depth are in flight.
+func (r *ring) readAll(requests []Request, depth int) {
+	depth = min(depth, ringDepth)
 	submittedCount := 0
 	completedCount := 0
 	isReady := func(uintptr) bool {
 		completedCount += r.takeCompletions(requests)
-		hasRoom := submittedCount < len(requests) && submittedCount-completedCount <= ringDepth/2
+		hasRoom := submittedCount < len(requests) && submittedCount-completedCount <= depth/2
 		return completedCount == submittedCount || hasRoom
 	}
 	for completedCount < len(requests) {
-		submittedCount += r.submit(requests, submittedCount, min(len(requests), completedCount+ringDepth))
+		submittedCount += r.submit(requests, submittedCount, min(len(requests), completedCount+depth))
 		if submittedCount == completedCount {
 			break // The kernel accepts no read.
 		}

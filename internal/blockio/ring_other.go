@@ -15,6 +15,6 @@ type ring struct{}
 
 func newRing() (*ring, error) { return nil, errors.ErrUnsupported }
 
-func (*ring) readAll([]Request) {}
+func (*ring) readAll([]Request, int) {}
 
 func (*ring) close() {}

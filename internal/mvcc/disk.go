@@ -25,8 +25,9 @@ const (
 	bucketFlag      = 1 << (8*bucketHashBytes - 1)
 	ownerFlag       = bucketFlag >> 1
 
-	// writerPriority keeps a block that Apply has read in the cache until the next Flush needs it again.
-	writerPriority = 2
+	// writerPriority keeps a block that Apply has read in the cache until the next Flush needs it again. A higher
+	// priority shows that the block has been found in the cache.
+	writerPriority = blockcache.ReadPriority - 1
 
 	defaultLeafBytes    = 32 << 10
 	defaultSegmentBytes = 1 << offsetBits

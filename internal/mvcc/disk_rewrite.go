@@ -12,7 +12,8 @@ const (
 	maxNodeEntries = 64
 	// A history block ends once it exceeds 1/historyBlockDivisor of a leaf's size.
 	historyBlockDivisor = 8
-	// Only reads with a lease need history, and only for a while, so it has a lower priority in the cache than its bucket.
+	// Only reads with a lease need history, and only for a while, so it has a lower priority in the cache than
+	// its bucket. That of a bucket without priority is not cached.
 	historyPriorityDivisor = 4
 	// prefetchDistance is the number of elements by which the loads into the processor's cache precede a loop.
 	prefetchDistance = 16
@@ -118,6 +119,8 @@ func (r *rewriter) rewriteBucket(changes bucketChanges, root location) (err erro
 	}
 	if r.victims != nil {
 		r.isCached = wasCached
+	} else if r.priority <= writerPriority {
+		r.priority = 0
 	}
 	entries, height, err := r.rewriteNode(r.entries[:0], root, changes.versions, true)
 	if err != nil {
@@ -453,7 +456,7 @@ func (r *rewriter) addBlock(w *segmentWriter, kind itemKind, generation uint64) 
 	}
 	w.segment.generation = max(w.segment.generation, generation)
 	r.writtenBytes += int64(len(r.payload))
-	if r.isCached {
+	if r.isCached && (!w.isHistory || r.priority > 0) {
 		priority := r.priority
 		if w.isHistory {
 			priority /= historyPriorityDivisor

@@ -45,6 +45,11 @@ const (
 
 func (p ReadPurpose) String() string { return [...]string{"query", "commit", "flush", "transfer"}[p] }
 
+// getMaxBytesInFlight keeps a session's bursts short, because a disk serves its queue in order and queries wait behind them.
+func (p ReadPurpose) getMaxBytesInFlight() int {
+	return [...]int{256 << 10, 96 << 10, 64 << 10, 64 << 10}[p]
+}
+
 // DiskSession is the state of one goroutine's reads from the disk engines of one DiskPool. It collects the blocks that
 // Prefetch finds missing, and reads them all at once when the first is needed. The zero value is ready to use.
 type DiskSession struct {
@@ -200,7 +205,7 @@ func (s *DiskSession) loadPending() (err error) {
 	s.planRequests()
 	pool := s.pending[0].engine.pool
 	pool.readCounts[s.purpose].Add(uint64(len(s.requests)))
-	pool.reader.ReadAll(s.requests)
+	pool.reader.ReadAll(s.requests, s.purpose.getMaxBytesInFlight())
 	for index := range s.pending {
 		read := &s.pending[index]
 		err = cmp.Or(s.acceptBlock(read, &s.requests[read.requestIndex]), err)

@@ -14,11 +14,7 @@ import (
 	"github.com/bilmora/genpin/storekit"
 )
 
-const (
-	mutationGroupSize = 32
-	// diskGroupSize is the number of mutations whose blocks a disk engine reads at once.
-	diskGroupSize = 1024
-)
+const mutationGroupSize = 32
 
 // dataset is an engine and what has been applied to it, which may be ahead of what is durable.
 type dataset struct {
@@ -28,9 +24,9 @@ type dataset struct {
 	// diskEngine is engine, or holds the rows of documents. It is nil for the memory engine.
 	diskEngine *mvcc.DiskEngine
 	flushes    flushSchedule
-	// group and keys are buffers of applyMutations.
-	group []storekit.Mutation
-	keys  [][]byte
+	// group is a buffer of applyMutations.
+	group     []storekit.Mutation
+	preloader preloader
 	// mutationCount is the number of mutations that were applied and are not yet in Disk.replayCost.
 	mutationCount int64
 
@@ -99,6 +95,10 @@ func (d *dataset) applyBatch(batch *genpinv1.CommitBatch) error {
 	defer func() {
 		d.addHistory(batch.ThroughGeneration, d.engine.GetStatistics().SupersededBytes-previousBytes)
 	}()
+	if d.diskEngine != nil {
+		d.preloader.listKeys(batch.Slices, d.generation)
+		defer d.preloader.clearKeys()
+	}
 	for _, slice := range batch.Slices {
 		if slice.Generation <= d.generation {
 			continue
@@ -134,15 +134,11 @@ func (d *dataset) applySlice(slice *genpinv1.GenerationSlice) error {
 
 // applyMutations applies the mutations in groups, whose cache misses overlap.
 func (d *dataset) applyMutations(slice *genpinv1.GenerationSlice) error {
-	groupSize := mutationGroupSize
-	if d.diskEngine != nil {
-		groupSize = diskGroupSize
-	}
-	group := slices.Grow(d.group, groupSize)
+	group := slices.Grow(d.group, mutationGroupSize)
 	d.group = group
 	err := storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
 		group = append(group, mutation)
-		if len(group) < groupSize {
+		if len(group) < mutationGroupSize {
 			return nil
 		}
 		fullGroup := group
@@ -160,23 +156,16 @@ func (d *dataset) applyGroup(generation uint64, group []storekit.Mutation) error
 	defer clear(group)
 	d.mutationCount += int64(len(group))
 	if d.diskEngine != nil {
-		for index := range group {
-			d.keys = append(d.keys, group[index].Key)
-		}
-		d.diskEngine.Preload(d.keys)
-		clear(d.keys)
-		d.keys = d.keys[:0]
+		d.preloader.advance(d.diskEngine, len(group))
 	}
-	for window := range slices.Chunk(group, mutationGroupSize) {
-		for stage := range mvcc.PrefetchStageCount {
-			for index := range window {
-				d.engine.Prefetch(window[index].Key, stage)
-			}
+	for stage := range mvcc.PrefetchStageCount {
+		for index := range group {
+			d.engine.Prefetch(group[index].Key, stage)
 		}
-		for _, mutation := range window {
-			if _, err := d.engine.Apply(generation, mutation); err != nil {
-				return err
-			}
+	}
+	for _, mutation := range group {
+		if _, err := d.engine.Apply(generation, mutation); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -171,7 +171,8 @@ func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxG
 		totalBytes += len(records[index])
 	}
 	minAssignedBytes := concurrentApplyBytes
-	if maxGoroutineCount < len(backends) {
+	hasGoroutineForEach := maxGoroutineCount >= len(backends)
+	if !hasGoroutineForEach {
 		minAssignedBytes = max(minAssignedBytes, totalBytes/maxGoroutineCount)
 	}
 	clear(results)
@@ -185,7 +186,9 @@ func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxG
 	unassignedBytes := 0
 	for index, record := range records {
 		unassignedBytes += len(record)
-		if unassignedBytes >= minAssignedBytes {
+		// The reads of a disk engine overlap with those of the other shards, and with the log's write.
+		mayRead := backends[index].data.diskEngine != nil && len(batches[index].Slices) > 0
+		if unassignedBytes >= minAssignedBytes || (mayRead && hasGoroutineForEach) {
 			start := unassignedStart
 			applying.Go(func() { applyRange(start, index+1) })
 			unassignedStart = index + 1

@@ -10,7 +10,8 @@ shape:
   gateway_count: 1
   replica_count: 1
 cluster_settings:
+  # Each cache is in proportion to the number of keys that its store looks up.
   stores:
-    feature: {engine: disk, cache_size: 512MiB}
-    graph: {engine: disk, cache_size: 256MiB}
-    document: {engine: disk, cache_size: 256MiB}
+    feature: {engine: disk, cache_size: 352MiB}
+    graph: {engine: disk, cache_size: 608MiB}
+    document: {engine: disk, cache_size: 64MiB}
