@@ -63,11 +63,13 @@ func (a *Archive) summarizeBackups(
 		return history.FindArchivedGeneration(ctx, len(a.config.Outbox.Sets), path)
 	})
 	for index, kind := range cluster.StoreKinds {
-		for shard := range a.config.GetStore(kind).ShardCount {
-			identity := &genpinv1.ShardIdentity{
-				Store: genpinv1.Store_STORE_FEATURE + genpinv1.Store(index), Shard: uint32(shard),
-			}
-			backups, err := history.GetBackups(identity).ListBackups(ctx)
+		store := genpinv1.Store_STORE_FEATURE + genpinv1.Store(index)
+		shards, err := history.ListShards(ctx, store, a.config.GetStore(kind).ShardCount)
+		if err != nil {
+			return nil, err
+		}
+		for shard, identity := range shards {
+			backups, err := history.GetBackups(identity).ListUsableBackups(ctx)
 			if err != nil {
 				return nil, err
 			}

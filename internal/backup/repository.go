@@ -27,6 +27,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/reclaim"
 	"github.com/bilmora/genpin/storekit"
@@ -46,6 +47,8 @@ type Backup struct {
 	name string
 	// parent is nil for a full backup.
 	parent *Backup
+	// ancestry is the number of splits between the shard that wrote the backup and the one that has listed it.
+	ancestry uint32
 }
 
 // DropSkipped returns a copy of backups without those of the generations that the lineage path has skipped.
@@ -61,7 +64,7 @@ type Repository struct {
 
 // GetBackups returns the backups of a shard of the cluster of h. They share the bucket of h.
 func (h *History) GetBackups(shard *genpinv1.ShardIdentity) *Repository {
-	prefix := fmt.Sprintf("%s/%s-%d/%016x/", h.clusterID, apierror.GetStoreName(shard.Store), shard.Shard, h.historyID)
+	prefix := fmt.Sprintf("%s/%s-%s/%016x/", h.clusterID, apierror.GetStoreName(shard.Store), cluster.GetShardID(shard), h.historyID)
 	return &Repository{location: h.narrow(prefix), shard: shard}
 }
 
@@ -92,7 +95,7 @@ func (r *Repository) parseGeneration(name string) (generation uint64, isValid bo
 // A read that fails with EIO also wraps storekit.ErrCorrupt.
 func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadCloser, error) {
 	if backup.parent != nil {
-		return r.openChain(ctx, backup), nil
+		return r.getOwner(backup).openChain(ctx, backup), nil
 	}
 	return r.openCheckpoint(ctx, backup.name+checkpointSuffix)
 }
@@ -130,6 +133,9 @@ func (r *Repository) WriteIncrement(
 	backup := Backup{Generation: generation, name: fmt.Sprintf("%s%020d-%016x", r.prefix, generation, rand.Uint64())}
 	if parent.name != "" {
 		backup.name += parentSeparator + strings.TrimPrefix(getID(parent.name), r.prefix)
+	}
+	if err := r.recordSplit(ctx); err != nil {
+		return err
 	}
 	if err := r.freeRemovedBackups(ctx); err != nil {
 		return err

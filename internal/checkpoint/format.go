@@ -106,9 +106,13 @@ type Reader struct {
 	checksum   uint32
 	frameCount int
 	isComplete bool
+	// part is nil unless the checkpoint is of a larger shard. partChunk is a buffer for its versions.
+	part      *genpinv1.ShardIdentity
+	partChunk []byte
 }
 
-// NewReader reads the header of a checkpoint and checks that it belongs to shard.
+// NewReader reads the header of a checkpoint and checks that it belongs to shard, or to one that splits have divided into
+// shard and others. The chunks lack the keys of those.
 func NewReader(input io.Reader, shard *genpinv1.ShardIdentity) (*Reader, error) {
 	r := &Reader{input: input, frame: make([]byte, frameHeaderBytes)}
 	prefix := make([]byte, len(magic))
@@ -129,9 +133,11 @@ func NewReader(input io.Reader, shard *genpinv1.ShardIdentity) (*Reader, error) 
 	if header.State == nil || header.State.Floor > header.State.Generation {
 		return nil, r.newCorruptionError("the state is missing or its floor is above its generation")
 	}
-	if found := header.Shard; found.GetClusterId() != shard.ClusterId || found.GetStore() != shard.Store ||
-		found.GetShard() != shard.Shard || found.GetShardCount() != shard.ShardCount {
-		return nil, r.newCorruptionError("the shard is {%v}, expected {%v}", found, shard)
+	if !containsShard(header.Shard, shard) {
+		return nil, r.newCorruptionError("the shard is {%v}, expected {%v}", header.Shard, shard)
+	}
+	if header.Shard.GetSplitCount() < shard.SplitCount {
+		r.part = shard
 	}
 	r.State = header.State
 	return r, nil
@@ -139,6 +145,21 @@ func NewReader(input io.Reader, shard *genpinv1.ShardIdentity) (*Reader, error) 
 
 // ReadChunk returns the next chunk, which is valid until the next call, or io.EOF after the last one.
 func (r *Reader) ReadChunk() ([]byte, error) {
+	for {
+		chunk, err := r.readWholeChunk()
+		if err != nil || r.part == nil {
+			return chunk, err
+		}
+		if r.partChunk, err = appendOwnVersions(r.partChunk[:0], chunk, r.part); err != nil {
+			return nil, r.newCorruptionError("%v", err)
+		}
+		if len(r.partChunk) > 0 {
+			return r.partChunk, nil
+		}
+	}
+}
+
+func (r *Reader) readWholeChunk() ([]byte, error) {
 	if r.isComplete {
 		return nil, io.EOF
 	}

@@ -19,9 +19,11 @@ func GetKeyBytesShard(key []byte, shardCount int) int {
 }
 
 func getHashShard(hash uint64, shardCount int) int {
-	slot := int(hash >> (64 - slotBits))
-	return slot * shardCount / SlotCount
+	return GetSlotShard(int(hash>>(64-slotBits)), shardCount)
 }
+
+// GetSlotShard returns the shard, in [0, shardCount), that owns slot. With twice as many shards, shard i becomes 2i and 2i + 1.
+func GetSlotShard(slot, shardCount int) int { return slot * shardCount / SlotCount }
 
 // GetStreamPartition returns the live partition, in [0, partitionCount), that holds a stream.
 func GetStreamPartition(stream string, partitionCount int) int {

@@ -29,8 +29,9 @@ func (p *publisher) listAbsentReplicas(config *cluster.Config, now time.Duration
 				continue
 			}
 			for _, shard := range expected.Shards {
+				identity := &genpinv1.ReplicaIdentity{Node: expected.Name, Store: store, Shard: shard, SplitCount: p.stores[store].splitCount}
 				statuses = append(statuses, &genpinv1.ReplicaStatus{
-					Report:    &genpinv1.ReplicaReport{Identity: &genpinv1.ReplicaIdentity{Node: expected.Name, Store: store, Shard: shard}},
+					Report:    &genpinv1.ReplicaReport{Identity: identity},
 					ReportAge: durationpb.New(now - p.startTime),
 				})
 			}

@@ -29,7 +29,7 @@ func (p *publisher) planAddedHosts(committed *genpinv1.Placement, config *cluste
 	known := listConfiguredHosts(committed, config)
 	added := map[string]*genpinv1.HostPlacement{}
 	for name, h := range p.hosts {
-		reported := &genpinv1.HostPlacement{Store: h.identity.Store, Shards: h.configuredShards}
+		reported := &genpinv1.HostPlacement{Store: h.identity.Store, Shards: h.initialShards}
 		isUnused := known[name] == nil && len(reported.Shards) == 0
 		if !isUnused && committed.GetHosts()[name] == nil && !proto.Equal(known[name], reported) {
 			added[name] = reported

@@ -75,6 +75,9 @@
 // shards that it lacks. It gives one up only after every host that is to hold that shard can serve every leased
 // generation. Both follow from the committed placement and the current reports, so a move survives any crash.
 //
+// The placement also says how often each store has been split. The leader counts shards at that split count, and takes a
+// shard that a host has not divided yet for a replica of each shard in it (splits.go).
+//
 // # Leadership
 //
 // Each member reports whether it reaches the outbox and the gateways, and package leadership moves the leadership to one

@@ -12,7 +12,11 @@ import (
 type host struct {
 	identity *genpinv1.ReplicaIdentity
 	// isMovable is false for a replica that cannot be given or relieved of shards.
-	isMovable        bool
+	isMovable     bool
+	canSplit      bool
+	splitObstacle string
+	// initialShards are those of the host's cluster file, and configuredShards the same at the store's split count.
+	initialShards    []uint32
 	configuredShards []uint32
 	placementVersion uint64
 	// replicas are the shards of the latest report, ascending.
@@ -27,23 +31,24 @@ func (p *progress) connectHost(report *genpinv1.HostReport, isMovable bool, now 
 	if identity.GetNode() == "" || p.findShard(identity.GetStore(), 0) == nil {
 		return nil, apierror.NewInvalidField("identity", identity, "expected a node and a store")
 	}
-	if err := p.checkShards(identity.Store, report.ConfiguredShards); err != nil {
+	if err := checkShards(identity.Store, report.ConfiguredShards, p.stores[identity.Store].initialCount); err != nil {
 		return nil, err
 	}
 	if previous := p.hosts[identity.Node]; previous != nil {
 		p.disconnectHost(previous, now)
 	}
-	h := &host{identity: identity, isMovable: isMovable, configuredShards: report.ConfiguredShards, isConnected: true}
+	h := &host{identity: identity, isMovable: isMovable, canSplit: report.CanSplit, initialShards: report.ConfiguredShards, isConnected: true}
 	if err := p.recordHostReport(h, report, now); err != nil {
 		return nil, err
 	}
+	h.configuredShards = p.splitInitialShards(identity.Store, h.initialShards)
 	p.hosts[identity.Node] = h
 	return h, nil
 }
 
-func (p *progress) checkShards(store genpinv1.Store, indexes []uint32) error {
+func checkShards(store genpinv1.Store, indexes []uint32, shardCount int) error {
 	for position, index := range indexes {
-		if p.findShard(store, index) == nil {
+		if int(index) >= shardCount {
 			return apierror.NewInvalidField("shard", index, "the %s store has no such shard", apierror.GetStoreName(store))
 		}
 		if position > 0 && index <= indexes[position-1] {
@@ -63,7 +68,7 @@ func (p *progress) disconnectHost(h *host, now time.Duration) {
 	}
 }
 
-// recordHostReport changes nothing if report is invalid, or if a newer call has replaced that of h.
+// recordHostReport changes no replica if report is invalid, or if a newer call has replaced that of h.
 func (p *progress) recordHostReport(h *host, report *genpinv1.HostReport, now time.Duration) error {
 	if !h.isConnected {
 		return nil
@@ -71,18 +76,31 @@ func (p *progress) recordHostReport(h *host, report *genpinv1.HostReport, now ti
 	if slices.ContainsFunc(report.Shards, func(entry *genpinv1.ShardReport) bool { return entry.Report == nil }) {
 		return apierror.New(apierror.InvalidArgument, "a shard of host %s has no report", h.identity.Node)
 	}
-	hasSameShards := slices.EqualFunc(h.replicas, report.Shards, func(r *replica, entry *genpinv1.ShardReport) bool {
+	if err := p.adoptReportedSplitCount(h, report, now); err != nil {
+		return err
+	}
+	entries, err := p.divideReports(h.identity.Store, report.Shards)
+	if err != nil {
+		return err
+	}
+	hasSameShards := slices.EqualFunc(h.replicas, entries, func(r *replica, entry *genpinv1.ShardReport) bool {
 		return r.identity.Shard == entry.Shard
 	})
 	if !hasSameShards {
-		if err := p.replaceReplicas(h, report.Shards, now); err != nil {
+		if err := p.replaceReplicas(h, entries, now); err != nil {
 			return err
 		}
 	}
 	h.placementVersion = report.PlacementVersion
 	h.reportTime = now
-	for index, entry := range report.Shards {
-		p.recordReport(h.replicas[index], entry.Report, now)
+	h.splitObstacle = report.SplitObstacle
+	for index, entry := range entries {
+		r := h.replicas[index]
+		if r.heldSplitCount != entry.SplitCount {
+			r.heldSplitCount = entry.SplitCount
+			p.routesVersion++
+		}
+		p.recordReport(r, entry.Report, now)
 	}
 	return nil
 }
@@ -93,7 +111,7 @@ func (p *progress) replaceReplicas(h *host, reports []*genpinv1.ShardReport, now
 	for _, entry := range reports {
 		indexes = append(indexes, entry.Shard)
 	}
-	if err := p.checkShards(h.identity.Store, indexes); err != nil {
+	if err := checkShards(h.identity.Store, indexes, p.stores[h.identity.Store].getShardCount()); err != nil {
 		return err
 	}
 	replicas := make([]*replica, len(indexes))
@@ -109,7 +127,7 @@ func (p *progress) replaceReplicas(h *host, reports []*genpinv1.ShardReport, now
 		if replicas[position] == nil {
 			identity := &genpinv1.ReplicaIdentity{
 				Node: h.identity.Node, Address: h.identity.Address, Store: h.identity.Store, Shard: index, Incarnation: h.identity.Incarnation,
-				Site: h.identity.Site,
+				Site: h.identity.Site, SplitCount: p.stores[h.identity.Store].splitCount,
 			}
 			replicas[position] = p.connectReplica(identity, now)
 		}

@@ -75,7 +75,7 @@ func (p *publisher) describePlacement(config *cluster.Config) knownPlacement {
 	}
 	hosts := map[string]*storeHost{}
 	for name, configured := range listConfiguredHosts(p.placement, config) {
-		hosts[name] = &storeHost{Host: placement.Host{Shards: configured.Shards}, store: configured.Store}
+		hosts[name] = &storeHost{Host: placement.Host{Shards: p.splitInitialShards(configured.Store, configured.Shards)}, store: configured.Store}
 	}
 	for _, kind := range cluster.StoreKinds {
 		for _, spec := range config.GetStore(kind).Replicas {

@@ -88,7 +88,7 @@ func (p *publisher) listAwaitedNodes(r *replica) (awaited []string, isReplaced b
 
 // advanceMoves adopts the committed placement, and retires the replicas that others have replaced.
 func (p *publisher) advanceMoves(placement *genpinv1.Placement, now time.Duration) {
-	p.placement = placement
+	p.adoptPlacement(placement, now)
 	for _, h := range p.hosts {
 		if !h.isConnected {
 			continue
@@ -109,7 +109,7 @@ func (p *publisher) advanceMoves(placement *genpinv1.Placement, now time.Duratio
 }
 
 func (p *publisher) describeHostDirective(h *host, now time.Duration) *genpinv1.HostDirective {
-	directive := &genpinv1.HostDirective{PlacementVersion: p.placement.GetVersion()}
+	directive := &genpinv1.HostDirective{PlacementVersion: p.placement.GetVersion(), SplitCount: p.stores[h.identity.Store].splitCount}
 	for _, r := range h.replicas {
 		directive.Shards = append(directive.Shards, &genpinv1.ShardDirective{
 			Shard: r.identity.Shard, Directive: p.describeDirective(r), IsReleased: r.isRetired && now-r.retireTime >= releaseDelay,
@@ -126,9 +126,9 @@ func (p *publisher) describeHostDirective(h *host, now time.Duration) *genpinv1.
 	return directive
 }
 
-// listMoves returns the replicas that are yet to be given up, and those of placed hosts that have not caught up.
+// listMoves returns the replicas that are yet to be divided or given up, and those of placed hosts that have not caught up.
 func (p *publisher) listMoves(now time.Duration) []*genpinv1.ShardMove {
-	var moves []*genpinv1.ShardMove
+	moves := p.listSplitMoves()
 	for _, h := range p.hosts {
 		for _, r := range h.replicas {
 			if !h.isConnected || slices.Contains(p.getTargetShards(h), r.identity.Shard) {

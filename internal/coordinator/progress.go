@@ -36,11 +36,14 @@ type replica struct {
 	isRetired  bool
 	retireTime time.Duration
 	load       loadAverage
+	// heldSplitCount is that of the shard from which the host serves this one.
+	heldSplitCount uint32
 }
 
 type shard struct {
 	store        genpinv1.Store
 	index        int
+	splitCount   uint32
 	replicas     []*replica // ordered by name
 	backupWriter *replica
 	// writerInSyncTime is when backupWriter was last seen in sync.
@@ -59,6 +62,10 @@ func (s *shard) getDurableGeneration() uint64 {
 // progress tracks the store replicas for one term of leadership. It is a pure state machine.
 type progress struct {
 	shards []*shard
+	stores map[genpinv1.Store]storeShards
+	// committedPlacement is that of the latest advanceMoves, or nil. placement is the same at the split counts of stores.
+	committedPlacement *genpinv1.Placement
+	placement          *genpinv1.Placement
 	// hosts holds the latest call of each node.
 	hosts     map[string]*host
 	sites     map[string]*site
@@ -75,7 +82,9 @@ type progress struct {
 
 func newProgress(shardCounts map[genpinv1.Store]int) *progress {
 	p := &progress{routesVersion: 1, hosts: map[string]*host{}, sites: map[string]*site{}}
+	p.stores = map[genpinv1.Store]storeShards{}
 	for store := genpinv1.Store_STORE_FEATURE; store <= genpinv1.Store_STORE_DOCUMENT; store++ {
+		p.stores[store] = storeShards{initialCount: shardCounts[store]}
 		for index := range shardCounts[store] {
 			p.shards = append(p.shards, &shard{store: store, index: index})
 		}
@@ -191,6 +200,9 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 	if s.backupWriter == nil || !s.backupWriter.canWriteBackups() || now-s.writerInSyncTime > maxBackupWriterLag && !s.backupWriter.isInSync {
 		s.backupWriter = s.chooseBackupWriter()
 	}
+	if s.backupWriter != nil && s.needsDividedWriter() {
+		s.backupWriter = s.chooseBackupWriter()
+	}
 	if s.backupWriter != nil && s.backupWriter.isInSync {
 		s.writerInSyncTime = now
 	}
@@ -200,15 +212,16 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 // change of the writer causes an additional backup.
 const maxBackupWriterLag = 5 * time.Second
 
-// chooseBackupWriter spreads the backups of consecutive shards over their hosts. It returns nil if no replica qualifies.
-func (s *shard) chooseBackupWriter() *replica {
+// chooseBackupWriter spreads the backups of consecutive shards over their hosts, and prefers a replica that is not
+// undivided. It returns nil if no replica qualifies.
+func (s *shard) chooseBackupWriter() (chosen *replica) {
 	for offset := range s.replicas {
 		r := s.replicas[(s.index+offset)%len(s.replicas)]
-		if r.isInSync && r.canWriteBackups() {
-			return r
+		if r.isInSync && r.canWriteBackups() && (chosen == nil || r.heldSplitCount > chosen.heldSplitCount) {
+			chosen = r
 		}
 	}
-	return nil
+	return chosen
 }
 
 func (p *progress) setRouteFlag(flag *bool, value bool) {
@@ -318,15 +331,16 @@ func (s *shard) describeBlocker() *genpinv1.PublicationBlocker {
 	return blocker
 }
 
-// listRoutes returns the readable replicas of shards, except excluded.
+// listRoutes returns the readable replicas of shards, except excluded. An undivided one has the route of the shard that its host holds.
 func listRoutes(shards []*shard, excluded *replica) []*genpinv1.ReplicaRoute {
 	var routes []*genpinv1.ReplicaRoute
 	for _, s := range shards {
 		for _, r := range s.replicas {
 			if r.isReadable && r != excluded {
+				held := s.getID().GetAncestor(r.heldSplitCount)
 				routes = append(routes, &genpinv1.ReplicaRoute{
-					Node: r.identity.Node, Address: r.identity.Address, Store: s.store, Shard: uint32(s.index), IsAwaited: r.isAwaited,
-					Site: r.identity.Site,
+					Node: r.identity.Node, Address: r.identity.Address, Store: s.store, Shard: held.Index, IsAwaited: r.isAwaited,
+					Site: r.identity.Site, SplitCount: held.SplitCount,
 				})
 			}
 		}

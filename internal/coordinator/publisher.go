@@ -135,8 +135,6 @@ func (v *outboxView) advanceFreshness(published uint64) {
 //     every publication, whatever disks this group restarts with.
 type publisher struct {
 	*progress
-	// placement is the committed one as of the latest advanceMoves, or nil.
-	placement    *genpinv1.Placement
 	outbox       *outboxView
 	announced    record
 	proposal     record // equal to announced if none is outstanding

@@ -164,6 +164,7 @@ func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
 	status.HeadGeneration, status.TrimGeneration = max(c.outbox.head, l.publisher.newestDurable), l.publisher.computeTrimGeneration()
 	status.SiteProgress = l.publisher.listSites(now)
 	status.Hosts = l.publisher.listHosts()
+	status.StoreShards = l.publisher.listStoreShards()
 	status.Moves = l.publisher.listMoves(now)
 	if now-l.publisher.startTime >= l.publisher.getReconnectTimeout() {
 		status.PlacementVersion = l.publisher.placement.GetVersion()

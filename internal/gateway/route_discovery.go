@@ -113,13 +113,18 @@ func (d *routeDiscovery) queryHost(ctx context.Context, store genpinv1.Store, ho
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	previous, hasReported := d.reportedRoutes[host.Name]
-	if hasReported && slices.EqualFunc(previous, response.Shards, func(route *genpinv1.ReplicaRoute, shard uint32) bool { return route.Shard == shard }) {
-		return
-	}
 	var routes []*genpinv1.ReplicaRoute
-	for _, shard := range response.Shards {
-		routes = append(routes, &genpinv1.ReplicaRoute{Node: host.Name, Address: host.Address, Store: store, Shard: shard})
+	for position, shard := range response.Shards {
+		route := &genpinv1.ReplicaRoute{Node: host.Name, Address: host.Address, Store: store, Shard: shard}
+		if position < len(response.SplitCounts) {
+			route.SplitCount = response.SplitCounts[position]
+		}
+		routes = append(routes, route)
+	}
+	previous, hasReported := d.reportedRoutes[host.Name]
+	isSameShard := func(a, b *genpinv1.ReplicaRoute) bool { return cluster.GetShardID(a) == cluster.GetShardID(b) }
+	if hasReported && slices.EqualFunc(previous, routes, isSameShard) {
+		return
 	}
 	d.reportedRoutes[host.Name] = routes
 	d.applyRoutes(nil)

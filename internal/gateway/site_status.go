@@ -82,7 +82,8 @@ func (e siteEvidence) listShardLosses(leader *genpinv1.CoordinatorStatus, site s
 	if leader == nil {
 		return []string{"the replicas are unknown without a coordinator leader"}
 	}
-	for _, kind := range cluster.StoreKinds {
+	for index, kind := range cluster.StoreKinds {
+		shardCount := e.config.GetStore(kind).ShardCount << leader.FindStoreShards(genpinv1.Store(index+1)).GetSplitCount()
 		remainingShards := map[uint32]bool{}
 		for _, replica := range leader.Replicas {
 			identity := replica.Report.GetIdentity()
@@ -92,7 +93,7 @@ func (e siteEvidence) listShardLosses(leader *genpinv1.CoordinatorStatus, site s
 				remainingShards[identity.Shard] = true
 			}
 		}
-		if lostCount := e.config.GetStore(kind).ShardCount - len(remainingShards); lostCount > 0 {
+		if lostCount := shardCount - len(remainingShards); lostCount > 0 {
 			effects = append(effects, english.Plural(lostCount, string(kind)+" shard", "")+" would have no replica in sync")
 		}
 	}

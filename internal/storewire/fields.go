@@ -60,6 +60,7 @@ const (
 	SearchFilters               = 4
 	SearchIncludeValues         = 5
 	SearchShards                = 6
+	SearchSplitCount            = 20
 	SearchValuesAfterGeneration = 7
 	SearchPrefersLabels         = 8
 	SearchPredicate             = 9

@@ -10,3 +10,13 @@ func (x *ClusterStatus) FindLeader() (leader *CoordinatorStatus) {
 	}
 	return leader
 }
+
+// FindStoreShards returns the number of shards of store, or nil unless x is the leader's status. x may be nil.
+func (x *CoordinatorStatus) FindStoreShards(store Store) *StoreShards {
+	for _, shards := range x.GetStoreShards() {
+		if shards.Store == store {
+			return shards
+		}
+	}
+	return nil
+}

@@ -90,12 +90,14 @@ func (r *Router[T]) AddWalk(tag T, startID, walk []byte) {
 // AddSearch adds an encoded SearchQuery without shards to an unsent batch. It returns the number of queries that cover
 // the document store, each of which has its own outcome.
 func (r *Router[T]) AddSearch(tag T, search []byte) (queryCount int) {
-	groups := r.getStore(genpinv1.Store_STORE_DOCUMENT).groups
+	s := r.getStore(genpinv1.Store_STORE_DOCUMENT)
+	groups := s.groups
 	for _, g := range groups {
 		q := r.newQuery(tag, searchKind, g, int(g.shards[0]))
 		encoded, start := wire.BeginLargeField(q.encoded, storewire.RequestSearches)
 		encoded = append(encoded, search...)
 		encoded = wire.AppendPacked(encoded, storewire.SearchShards, g.shards)
+		encoded = wire.AppendVarint(encoded, storewire.SearchSplitCount, uint64(s.splitCount))
 		wire.EndLargeField(encoded, start)
 		q.encoded = encoded
 		r.submitQuery(q)

@@ -42,6 +42,8 @@ type route[T Tag] struct {
 	listing listing
 	// expiresAt is when an unlisted route is removed, or 0 for never.
 	expiresAt time.Duration
+	// splitCount is that of the shard from which the host serves this one.
+	splitCount uint32
 }
 
 // replica is a route of all shards of a group.
@@ -70,6 +72,7 @@ type group[T Tag] struct {
 type store[T Tag] struct {
 	id           genpinv1.Store
 	canRunWalks  bool
+	splitCount   uint32
 	routes       [][]route[T]
 	groups       []*group[T]
 	groupByShard []*group[T]
@@ -89,12 +92,7 @@ func (s *store[T]) locateKey(key []byte) (g *group[T], shard int) {
 func (r *Router[T]) ApplyRoutes(table *genpinv1.RouteTable) {
 	for index := range r.stores {
 		s := &r.stores[index]
-		entries := make([][]*genpinv1.ReplicaRoute, len(s.routes))
-		for _, entry := range table.Replicas {
-			if entry.Store == s.id && int(entry.Shard) < len(entries) {
-				entries[entry.Shard] = append(entries[entry.Shard], entry)
-			}
-		}
+		entries := s.listEntries(table)
 		for shard := range s.routes {
 			s.routes[shard] = r.mergeRoutes(s.routes[shard], entries[shard])
 		}
@@ -106,7 +104,7 @@ func (r *Router[T]) ApplyRoutes(table *genpinv1.RouteTable) {
 func (r *Router[T]) mergeRoutes(previous []route[T], entries []*genpinv1.ReplicaRoute) []route[T] {
 	var routes []route[T]
 	for _, entry := range entries {
-		added := route[T]{host: r.findOrAddHost(entry.Store, entry.Node, entry.Address, entry.Site), listing: listed}
+		added := route[T]{host: r.findOrAddHost(entry.Store, entry.Node, entry.Address, entry.Site), listing: listed, splitCount: entry.SplitCount}
 		if entry.IsAwaited {
 			added.listing = awaited
 		}
@@ -154,7 +152,7 @@ func (r *Router[T]) removeExpiredRoutes() {
 func (s *store[T]) buildGroups() {
 	shardCounts := map[*host[T]]int{}
 	var groups []*group[T]
-	for shard, routes := range s.routes {
+	for shard, routes := range s.listGroupedRoutes() {
 		var replicas []replica[T]
 		for _, candidate := range routes {
 			shardCounts[candidate.host]++

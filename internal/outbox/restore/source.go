@@ -21,7 +21,7 @@ type source struct {
 	options   *Options
 	historyID uint64
 	history   *backup.History
-	// shards is numbered across the stores.
+	// shards is numbered across the stores. A store has those of the last split of which a backup was begun.
 	shards []*genpinv1.ShardIdentity
 	// lineage is that of the newest intact segment.
 	lineage lineage.Lineage
@@ -53,14 +53,6 @@ func openSource(ctx context.Context, config *cluster.Config, options *Options) (
 			clusterID, records.ArchivedHistories, clusterID)
 	}
 	lost := &source{options: options, historyID: records.ArchivedHistories[0]}
-	layout := entry.NewLayout(config)
-	for _, store := range sequencer.Stores {
-		shardCount := layout.GetShardCount(store)
-		for shard := range shardCount {
-			lost.shards = append(lost.shards,
-				&genpinv1.ShardIdentity{ClusterId: clusterID, Store: store, Shard: shard, ShardCount: shardCount})
-		}
-	}
 	if lost.history, err = backup.OpenHistory(ctx, config.BackupURL, clusterID, lost.historyID); err != nil {
 		return nil, err
 	}
@@ -114,8 +106,17 @@ func (s *source) listObjects(ctx context.Context, config *cluster.Config) (err e
 	for set, segments := range s.objects.archives {
 		s.objects.archives[set] = segments.DropSkipped(s.lineage)
 	}
+	for _, store := range sequencer.Stores {
+		shards, err := retryRead(ctx, s.options, func(ctx context.Context) ([]*genpinv1.ShardIdentity, error) {
+			return s.history.ListShards(ctx, store, int(entry.NewLayout(config).GetShardCount(store)))
+		})
+		if err != nil {
+			return err
+		}
+		s.shards = append(s.shards, shards...)
+	}
 	for _, shard := range s.shards {
-		backups, err := retryRead(ctx, s.options, s.history.GetBackups(shard).ListBackups)
+		backups, err := retryRead(ctx, s.options, s.history.GetBackups(shard).ListUsableBackups)
 		if err != nil {
 			return err
 		}
