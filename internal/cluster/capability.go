@@ -17,21 +17,36 @@ const (
 	CapabilityOwnDocuments           Capability = "own_documents"
 	// CapabilityApproximateSearch is not available to adapters: every replica must rank with the same code.
 	CapabilityApproximateSearch Capability = "approximate_search"
+	// CapabilityErasure is part of the host, so only an adapter that speaks the store protocol itself can lack it.
+	CapabilityErasure Capability = "erasure"
 )
 
-// Capabilities lists every capability.
+// Capabilities lists every capability of a backend.
 var Capabilities = []Capability{
 	CapabilityInvalidItems, CapabilityDocumentsWithoutVector, CapabilityDocumentProperties,
 	CapabilityNamedVectors, CapabilityOwnDocuments, CapabilityApproximateSearch,
 }
 
-func validateMissingCapabilities(kind StoreKind, missing []Capability) error {
-	if kind != StoreDocument && len(missing) > 0 {
-		return fmt.Errorf("stores.%s.missing_capabilities must be empty, because every %[1]s store can hold any value", kind)
+// FindStoreWithoutErasure returns a store whose missing_capabilities has CapabilityErasure, or "".
+func (c *Config) FindStoreWithoutErasure() StoreKind {
+	for _, kind := range StoreKinds {
+		if slices.Contains(c.GetStore(kind).MissingCapabilities, CapabilityErasure) {
+			return kind
+		}
 	}
+	return ""
+}
+
+func validateMissingCapabilities(kind StoreKind, missing []Capability) error {
 	for _, capability := range missing {
-		if !slices.Contains(Capabilities, capability) {
-			return fmt.Errorf("stores.%s.missing_capabilities has %q, expected any of %q", kind, capability, Capabilities)
+		switch {
+		case capability == CapabilityErasure:
+		case kind != StoreDocument:
+			return fmt.Errorf("stores.%s.missing_capabilities must be empty or [%s], because every %[1]s store can hold any value",
+				kind, CapabilityErasure)
+		case !slices.Contains(Capabilities, capability):
+			return fmt.Errorf("stores.%s.missing_capabilities has %q, expected any of %q or %q",
+				kind, capability, Capabilities, CapabilityErasure)
 		}
 	}
 	return nil

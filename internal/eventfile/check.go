@@ -48,6 +48,9 @@ func (c *eventChecker) checkWithIndex(converter *schema.Converter, index *schema
 		if err != nil {
 			return err
 		}
+		if expectedStore != genpinv1.Store_STORE_UNSPECIFIED && event.GetEraseEntity() != nil {
+			return fmt.Errorf("erase_entity changes all stores, expected an event for the %s store", apierror.GetStoreName(expectedStore))
+		}
 		if expectedStore != genpinv1.Store_STORE_UNSPECIFIED && store != expectedStore {
 			return fmt.Errorf("the event changes the %s store, expected the %s store", apierror.GetStoreName(store), apierror.GetStoreName(expectedStore))
 		}

@@ -23,6 +23,7 @@ type admission struct {
 	sets     *setMonitor
 	// missingCapabilities are those that the document store lacks.
 	missingCapabilities []cluster.Capability
+	storeWithoutErasure cluster.StoreKind
 	// Appends and the chunks of each store have separate limits, because chunks wait for as long as their store is behind.
 	queuedAppendBytes atomic.Int64
 	queuedChunkBytes  [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Int64
@@ -106,7 +107,10 @@ func (a *admission) checkForwardedAppend(ctx context.Context, request *genpinv1.
 }
 
 func (a *admission) buildRules(head *cutlog.Head) ingest.Rules {
-	return ingest.Rules{Schema: head.SchemaIndex, FormatVersion: head.GetFormatVersion(), MissingCapabilities: a.missingCapabilities}
+	return ingest.Rules{
+		Schema: head.SchemaIndex, FormatVersion: head.GetFormatVersion(),
+		MissingCapabilities: a.missingCapabilities, StoreWithoutErasure: a.storeWithoutErasure,
+	}
 }
 
 // checkSourceMarker refuses a marker from the future or from a discarded generation. Either would hide the lag of its

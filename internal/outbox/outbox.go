@@ -105,6 +105,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	sets := newSetMonitor(env)
 	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets}
 	admission.missingCapabilities = n.Config.Stores.Document.MissingCapabilities
+	admission.storeWithoutErasure = n.Config.FindStoreWithoutErasure()
 	health := &healthMonitor{
 		node: env.node, router: env.router,
 		groups: groups, disk: disk,

@@ -32,6 +32,7 @@ func AppendEdgePrefix(destination []byte, edgeType string) []byte {
 }
 
 // Convert returns the store and the mutation of event. The mutation is valid until the next call.
+// The store of an erase_entity is unspecified, because it changes all.
 // An error's field is relative to the event; prefix it with WithFieldPrefix.
 func (c *Converter) Convert(index *Index, event *genpinv1.Event) (genpinv1.Store, *genpinv1.Mutation, *apierror.Error) {
 	var (
@@ -94,6 +95,11 @@ func (c *Converter) Convert(index *Index, event *genpinv1.Event) (genpinv1.Store
 		keyField = "item.id"
 		key = change.MarkInvalid.GetItem().GetId()
 		err = c.encodeMark(index, change.MarkInvalid)
+	case *genpinv1.Event_EraseEntity:
+		prefix = "erase_entity."
+		key = change.EraseEntity.GetId()
+		isDelete = true
+		c.mutation.Subkey = append(c.mutation.Subkey, storewire.ErasureSubkey...)
 	default:
 		return 0, nil, apierror.NewInvalidField("change", "", "an event needs one change, such as put_features")
 	}

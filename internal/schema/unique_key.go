@@ -6,6 +6,8 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // A unique key is a row of the graph store. Its key is the key's value, its subkey is U+0000 and the key's name, and
@@ -18,10 +20,27 @@ func AppendKeySubkey(destination []byte, name string) []byte {
 
 // CutKeySubkey returns the name of the unique key that a subkey of the graph store belongs to, if there is one.
 func CutKeySubkey(subkey []byte) (name string, isKey bool) {
-	if len(subkey) == 0 || subkey[0] != 0 {
+	if !IsKeySubkey(subkey) {
 		return "", false
 	}
 	return string(subkey[1:]), true
+}
+
+// IsKeySubkey reports whether a subkey of the graph store is that of a unique key.
+func IsKeySubkey(subkey []byte) bool { return len(subkey) > 0 && subkey[0] == 0 }
+
+// FindKeyEntity returns the id of the entity that the value of a unique key's row names, or nil. Value may be a mark.
+func FindKeyEntity(value []byte) []byte {
+	if storewire.IsMark(value) {
+		if mark, _ := DecodeMark(value); mark.GetItem().GetTargetId() != "" {
+			return []byte(mark.Item.TargetId)
+		}
+		return nil
+	}
+	// The id is the only field.
+	fields := wire.Reader{Rest: value}
+	fields.Next()
+	return fields.Bytes
 }
 
 // DecodeKeyEntity returns the entity id in the value of a unique key's row, which must not be a mark.

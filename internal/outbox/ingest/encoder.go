@@ -73,23 +73,34 @@ func (e *Encoder) reset() {
 // addEvents adds events, which must be for onlyStore unless that is 0. An error's field begins with "events".
 func (e *Encoder) addEvents(rules Rules, events []*genpinv1.Event, onlyStore genpinv1.Store) *apierror.Error {
 	for i, event := range events {
-		store, mutation, err := e.converter.Convert(rules.Schema, event)
-		if err == nil {
-			err = rules.checkSupport(store, event)
-		}
-		if err == nil && onlyStore != 0 && store != onlyStore {
-			err = apierror.NewInvalidField("change", apierror.GetStoreName(store), "expected an event for the %s store", apierror.GetStoreName(onlyStore))
-		}
-		if err != nil {
+		if err := e.addEvent(rules, event, onlyStore); err != nil {
 			return err.WithFieldPrefix(fmt.Sprintf("events[%d].", i))
-		}
-		if err := e.AddMutation(e.layout.GetKeyIndex(store, mutation.Key), mutation); err != nil {
-			return apierror.New(apierror.Internal, "events[%d] cannot be encoded: %v", i, err)
 		}
 		if size := e.GetSize(); size > limits.MaxEncodedAppendBytes {
 			return apierror.NewLimitExceeded("events", int(size), limits.MaxEncodedAppendBytes, "bytes of encoded mutations in the request so far")
 		}
 	}
 	e.EventCount += len(events)
+	return nil
+}
+
+func (e *Encoder) addEvent(rules Rules, event *genpinv1.Event, onlyStore genpinv1.Store) *apierror.Error {
+	store, mutation, err := e.converter.Convert(rules.Schema, event)
+	if err != nil {
+		return err
+	}
+	if store == genpinv1.Store_STORE_UNSPECIFIED {
+		return e.addErasure(rules, mutation, onlyStore != 0)
+	}
+	if err := rules.checkSupport(store, event); err != nil {
+		return err
+	}
+	if onlyStore != 0 && store != onlyStore {
+		return apierror.NewInvalidField("change", apierror.GetStoreName(store),
+			"expected an event for the %s store", apierror.GetStoreName(onlyStore))
+	}
+	if err := e.AddMutation(e.layout.GetKeyIndex(store, mutation.Key), mutation); err != nil {
+		return apierror.New(apierror.Internal, "the event cannot be encoded: %v", err)
+	}
 	return nil
 }

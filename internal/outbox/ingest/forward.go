@@ -30,6 +30,10 @@ func (r Rules) CheckForwardedEvents(events []*genpinv1.Event) *apierror.Error {
 		return nil
 	}
 	for i, event := range events {
+		// That leader's refusal would not name the cause.
+		if event.GetEraseEntity() != nil {
+			return r.checkErasureSupport().WithFieldPrefix(fmt.Sprintf("events[%d].", i))
+		}
 		if put := event.GetPutDocument(); len(put.GetProperties().GetFields()) > 0 {
 			return r.checkDocumentSupport(put).WithFieldPrefix(fmt.Sprintf("events[%d].", i))
 		}

@@ -18,6 +18,8 @@ type Rules struct {
 	FormatVersion uint32
 	// MissingCapabilities are those that the document store lacks.
 	MissingCapabilities []cluster.Capability
+	// StoreWithoutErasure is a store that lacks cluster.CapabilityErasure, or empty.
+	StoreWithoutErasure cluster.StoreKind
 }
 
 // checkSupport refuses a valid event for store that some node would misread.

@@ -32,6 +32,7 @@ var errRegroup = errors.New("the shards no longer follow the outbox together")
 type shardBatch struct {
 	*genpinv1.CommitBatch
 	mutationCount int
+	hasErasure    bool
 }
 
 // commitAdmitter is a backend that delays commits to keep disk space free. A call on any backend of a host covers all of them.
@@ -353,6 +354,7 @@ func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 			if slice.GenerationSlice != nil {
 				batch.Slices = append(batch.Slices, slice.GenerationSlice)
 				batch.mutationCount += slice.mutationCount
+				batch.hasErasure = batch.hasErasure || slice.hasErasure
 				mutationCount += slice.mutationCount
 				byteCount += slice.getByteCount()
 			}
@@ -367,6 +369,9 @@ func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 	}
 	for _, subscriber := range f.subscribers {
 		wait.Notify(subscriber.drained)
+	}
+	if err := f.expandErasures(ctx, batches); err != nil {
+		return nil, err
 	}
 	return &filledBatches{batches: batches, byteCount: byteCount, hasMore: hasMore}, nil
 }

@@ -10,6 +10,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/store/shard"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -26,6 +27,7 @@ const (
 type pendingSlice struct {
 	*genpinv1.GenerationSlice
 	mutationCount int
+	hasErasure    bool
 	// controlBytes is the encoded size of Control.
 	controlBytes int
 }
@@ -187,8 +189,11 @@ func validateResponse(response *genpinv1.SubscribeResponse, shardCount uint32) (
 			slice.Control, slice.RepeatsControl = pending[index-1].Control, false
 			pending[index].controlBytes = pending[index-1].controlBytes
 		}
-		err := storekit.VisitMutations(slice, func(storekit.Mutation) error {
+		err := storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
 			pending[index].mutationCount++
+			if storewire.IsErasure(mutation.Subkey) {
+				pending[index].hasErasure = true
+			}
 			return nil
 		})
 		if err != nil {
@@ -241,4 +246,5 @@ func (s *pendingSlice) appendSlice(next pendingSlice) {
 	s.LiveMutations = append(slices.Clip(s.LiveMutations), next.LiveMutations...)
 	s.BackfillMutations = append(slices.Clip(s.BackfillMutations), next.BackfillMutations...)
 	s.mutationCount += next.mutationCount
+	s.hasErasure = s.hasErasure || next.hasErasure
 }

@@ -12,10 +12,11 @@ from genpin._events import Event
 from genpin._facade import BaseClient, BaseProducer, BaseSession, BaseSnapshot
 from genpin._fork import STATE_LOCK
 from genpin._operations import Operation, Result, SessionState, SnapshotState
-from genpin._producer import ProducerState, create_source_marker, delete_stream, open_stream
+from genpin._producer import ProducerState, create_source_marker, delete_stream, erase_entities, open_stream
 from genpin._queries import Documents, Features, Walk, build_request
 from genpin._results import Context, Receipt, Step
 from genpin._sources import WriteSet, build_open_request
+from genpin._values import ID
 from genpin.v1 import read_pb2
 
 
@@ -137,6 +138,10 @@ class AsyncClient(BaseClient, _Reader):
     async def delete_stream(self, stream: str) -> None:
         """Remove stream, which fences its producer. Its events stay."""
         await self._run(delete_stream(self._cluster, stream))
+
+    async def erase(self, *entity_ids: ID) -> Receipt:
+        """Delete the features, nodes, edges in both directions, unique keys and own documents of entities."""
+        return await self._run(erase_entities(self._cluster, entity_ids))
 
     async def create_source_marker(self) -> int:
         """Return a marker for report_source_progress. Read the source's position after this call."""

@@ -74,6 +74,11 @@ def delete_key(name: str, value: ID) -> Event:
     return Event(delete_key=append_pb2.DeleteKey(name=name, value=format_id("value", value)))
 
 
+def erase_entity(entity_id: ID) -> Event:
+    """Delete an entity's features, node, edges in both directions, unique keys and own documents."""
+    return Event(erase_entity=append_pb2.EraseEntity(id=format_id("entity_id", entity_id)))
+
+
 def put_document(
     document_id: ID,
     text: str,

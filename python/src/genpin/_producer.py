@@ -12,6 +12,7 @@ from genpin._events import Event
 from genpin._fork import get_fork_count
 from genpin._operations import Cluster, Operation, OperationQueue, run_call
 from genpin._results import Receipt
+from genpin._values import ID, format_id
 from genpin.v1 import append_pb2
 
 Item = TypeVar("Item")
@@ -263,6 +264,13 @@ def delete_stream(cluster: Cluster, stream: str) -> Operation[None]:
     state = yield from cluster.call_outbox("GetStream", query, append_pb2.StreamState, deadline)
     request = append_pb2.DeleteStreamRequest(stream=stream, epoch=state.epoch)
     yield from cluster.call_outbox("DeleteStream", request, append_pb2.DeleteStreamResponse, deadline)
+
+
+def erase_entities(cluster: Cluster, entity_ids: Iterable[ID]) -> Operation[Receipt]:
+    """Erase entities in one transaction, which is safe to repeat."""
+    request = append_pb2.EraseRequest(entity_ids=[format_id("entity_ids", entity_id) for entity_id in entity_ids])
+    response = yield from cluster.call_outbox("Erase", request, append_pb2.AppendResponse, cluster.get_deadline())
+    return Receipt(response.generation, response.session_token, response.partition, response.offset)
 
 
 def create_source_marker(cluster: Cluster, deadline: float) -> Operation[int]:

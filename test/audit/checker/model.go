@@ -46,7 +46,9 @@ type model struct {
 	documents       []hit
 	documentIndexes map[string]int
 	// liveGenerations holds the generation in which a live event last wrote or deleted a row.
-	liveGenerations   map[rowKey]uint64
+	liveGenerations map[rowKey]uint64
+	// erasedGenerations holds the generation in which an entity was last erased.
+	erasedGenerations map[string]uint64
 	skippedEventCount int
 }
 
@@ -62,7 +64,10 @@ type hit struct {
 }
 
 func newModel(metric genpinv1.Metric) *model {
-	return &model{metric: metric, tables: map[table]map[string]version{}, documentIndexes: map[string]int{}, liveGenerations: map[rowKey]uint64{}}
+	return &model{
+		metric: metric, tables: map[table]map[string]version{}, documentIndexes: map[string]int{},
+		liveGenerations: map[rowKey]uint64{}, erasedGenerations: map[string]uint64{},
+	}
 }
 
 func (m *model) setDocument(id string, document *genpinv1.PutDocument, writer *write) {
@@ -114,6 +119,10 @@ func getRowKey(event *genpinv1.Event) (key rowKey, isPut bool) {
 
 func (m *model) applyWrite(w *write) {
 	for _, event := range w.events {
+		if erasure := event.GetEraseEntity(); erasure != nil {
+			m.eraseEntity(erasure.Id, w.generation)
+			continue
+		}
 		key, isPut := getRowKey(event)
 		if w.chunk == nil {
 			m.liveGenerations[key] = w.generation
@@ -125,7 +134,7 @@ func (m *model) applyWrite(w *write) {
 			m.setDocument(key.name, event.GetPutDocument(), w)
 			continue
 		}
-		if !isPut {
+		if !isPut || w.chunk != nil && m.isErasedAfter(event, w.chunk.BeginGeneration) {
 			delete(m.tables[key.table], key.name)
 			continue
 		}

@@ -281,5 +281,5 @@ func (c *client) drawEvents(space keySpace, m marker) []*genpinv1.Event {
 		return events
 	}
 	events = append(events, c.drawKeyEvents(space.formatNodeID(0, index))...)
-	return c.addNoteEvents(events, m, map[string]bool{})
+	return c.insertErasure(c.addNoteEvents(events, m, map[string]bool{}), index)
 }
