@@ -13,6 +13,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/schema"
@@ -34,17 +35,23 @@ type shardScanner struct {
 	subkey []byte
 }
 
-// scanRows visits the rows of minGeneration, which is not 0, or of a descendant.
+// scanRows visits the rows of minGeneration, which is not 0, or of a descendant. After a split it reads the parts of the
+// shard one after another, each at a generation of its own.
 func (s *shardScanner) scanRows(ctx context.Context, minGeneration uint64) error {
 	// That ends the transfer if visit fails.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	replica, err := s.findReplica(ctx, minGeneration)
-	if err != nil {
-		return err
+	replicas, err := s.findReplicas(ctx, minGeneration)
+	for index := 0; err == nil && index < len(replicas); index++ {
+		err = s.scanReplica(ctx, replicas[index], minGeneration)
 	}
+	return err
+}
+
+func (s *shardScanner) scanReplica(ctx context.Context, replica *genpinv1.ReplicaIdentity, minGeneration uint64) (err error) {
 	request := &genpinv1.FetchCheckpointRequest{
-		HistoryId: s.cuts.GetHeadCut().GetHistoryId(), AfterGeneration: minGeneration - 1, Shard: &s.shard.Shard,
+		HistoryId: s.cuts.GetHeadCut().GetHistoryId(), AfterGeneration: minGeneration - 1,
+		Shard: &replica.Shard, SplitCount: replica.SplitCount,
 	}
 	if err = s.readCheckpoint(ctx, replica, request); err == nil {
 		return nil
@@ -53,30 +60,37 @@ func (s *shardScanner) scanRows(ctx context.Context, minGeneration uint64) error
 	if failure.Reason == "" && failure.Code != codes.Unimplemented {
 		failure = apierror.New(apierror.StoreUnavailable, "cannot read the items of %s: %v", replica.Node, err)
 	}
-	return failure.WithShard(s.shard.Store, int(s.shard.Shard))
+	return failure.WithShard(s.shard.Store, int(replica.Shard))
 }
 
-// findReplica returns a random one of the shard's replicas that have minGeneration, so that retries try others.
-func (s *shardScanner) findReplica(ctx context.Context, minGeneration uint64) (*genpinv1.ReplicaIdentity, error) {
+// findReplicas returns, for each part of the shard, a random one of its replicas that have minGeneration, so that retries try others.
+func (s *shardScanner) findReplicas(ctx context.Context, minGeneration uint64) ([]*genpinv1.ReplicaIdentity, error) {
+	laggingShard := s.shard.Shard
 	for _, coordinator := range s.node.GetMembers().Coordinators.ListMembers() {
-		var candidates []*genpinv1.ReplicaIdentity
-		for _, replica := range s.listReplicas(ctx, coordinator.Name) {
+		status := s.fetchStatus(ctx, coordinator.Name)
+		candidatesByShard := map[uint32][]*genpinv1.ReplicaIdentity{}
+		for _, replica := range status.GetReplicas() {
 			identity := replica.Report.GetIdentity()
-			isOfShard := identity.GetStore() == s.shard.Store && identity.GetShard() == s.shard.Shard
-			if isOfShard && replica.IsConnected && replica.Report.DurableGeneration >= minGeneration {
-				candidates = append(candidates, identity)
+			if identity.GetStore() == s.shard.Store && replica.IsConnected && replica.Report.DurableGeneration >= minGeneration {
+				candidatesByShard[identity.Shard] = append(candidatesByShard[identity.Shard], identity)
 			}
 		}
-		if len(candidates) > 0 {
-			return candidates[rand.IntN(len(candidates))], nil
+		var replicas []*genpinv1.ReplicaIdentity
+		shard, end := cluster.GetShardID(s.shard).GetRange(status.FindStoreShards(s.shard.Store).GetSplitCount())
+		for ; shard < end && len(candidatesByShard[shard]) > 0; shard++ {
+			replicas = append(replicas, candidatesByShard[shard][rand.IntN(len(candidatesByShard[shard]))])
 		}
+		if shard == end {
+			return replicas, nil
+		}
+		laggingShard = max(laggingShard, shard)
 	}
 	failure := apierror.New(apierror.StoreLagging, "no replica is known to have generation %d", minGeneration)
-	return nil, failure.WithShard(s.shard.Store, int(s.shard.Shard))
+	return nil, failure.WithShard(s.shard.Store, int(laggingShard))
 }
 
-// listReplicas returns nothing unless the coordinator answers and leads.
-func (s *shardScanner) listReplicas(ctx context.Context, coordinator string) []*genpinv1.ReplicaStatus {
+// fetchStatus returns nil unless the coordinator answers. Only the leader's status has replicas.
+func (s *shardScanner) fetchStatus(ctx context.Context, coordinator string) *genpinv1.CoordinatorStatus {
 	connection, err := s.node.Dial(coordinator)
 	if err != nil {
 		return nil
@@ -84,7 +98,7 @@ func (s *shardScanner) listReplicas(ctx context.Context, coordinator string) []*
 	ctx, cancel := context.WithTimeout(ctx, s.node.Timing.GetPeerTimeout())
 	defer cancel()
 	status, _ := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
-	return status.GetReplicas()
+	return status
 }
 
 func (s *shardScanner) readCheckpoint(ctx context.Context, replica *genpinv1.ReplicaIdentity, request *genpinv1.FetchCheckpointRequest) error {
@@ -96,7 +110,7 @@ func (s *shardScanner) readCheckpoint(ctx context.Context, replica *genpinv1.Rep
 	if err != nil {
 		return err
 	}
-	reader, err := checkpoint.NewReader(checkpoint.NewTransferReader(call), s.shard)
+	reader, err := checkpoint.NewReader(checkpoint.NewTransferReader(call), checkpoint.GetRelative(s.shard, cluster.GetShardID(replica)))
 	if err != nil {
 		return err
 	}

@@ -23,7 +23,12 @@ type adapterStorage struct {
 	record     *adapterRecord
 }
 
-func (s adapterStorage) ListShards() ([]uint32, error) { return slices.Clone(s.record.HeldShards), nil }
+func (s adapterStorage) ListShards() (shards []cluster.ShardID, _ error) {
+	for _, number := range s.record.HeldShards {
+		shards = append(shards, cluster.UnpackShardID(number))
+	}
+	return shards, nil
+}
 
 func (s adapterStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
 	backend, err := s.newBackend(shard)
@@ -35,7 +40,7 @@ func (s adapterStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Bac
 			return nil, errors.Join(err, backend.Close())
 		}
 	}
-	if err := s.record.setHeld(shard.Shard, true); err != nil {
+	if err := s.record.setHeld(cluster.GetShardID(shard).Pack(), true); err != nil {
 		return nil, errors.Join(err, backend.Close())
 	}
 	return backend, nil
@@ -63,14 +68,14 @@ func checkDocumentBackend(backend storekit.Backend, declaredMissing []cluster.Ca
 		"so that the outbox refuses the events that need them", backend, strings.Join(missingNames, ", "))
 }
 
-func (s adapterStorage) RemoveBackend(ctx context.Context, shard uint32, backend storekit.Backend) error {
+func (s adapterStorage) RemoveBackend(ctx context.Context, shard cluster.ShardID, backend storekit.Backend) error {
 	// Load must be the first writer method, and the shard may have been stopped before its own call returned.
 	_, err := backend.Load(ctx)
 	if err == nil || errors.Is(err, storekit.ErrCorrupt) {
 		err = backend.Restore(ctx, &genpinv1.ReplicaState{}, func() ([]byte, error) { return nil, io.EOF })
 	}
 	if err == nil {
-		err = s.record.setHeld(shard, false)
+		err = s.record.setHeld(shard.Pack(), false)
 	}
 	return errors.Join(err, backend.Close())
 }
@@ -92,7 +97,7 @@ func (adapterStorage) Search(ctx context.Context, searches []host.Search) {
 		backends := searches[0].Backends
 		var queries []*genpinv1.SearchQuery
 		for _, search := range searches {
-			if !slices.Equal(search.Query.Shards, searches[0].Query.Shards) {
+			if search.Query.SplitCount != searches[0].Query.SplitCount || !slices.Equal(search.Query.Shards, searches[0].Query.Shards) {
 				break
 			}
 			queries = append(queries, search.Query)

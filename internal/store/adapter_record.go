@@ -16,7 +16,7 @@ const adapterRecordFileName = "adapter-shards"
 // adapterRecord is what a host remembers about backends that keep their data outside its directory.
 type adapterRecord struct {
 	node *node.Node
-	// HeldShards includes those that a move brought, and that the placement no longer names.
+	// HeldShards are packed (cluster.ShardID). They include those that a move brought, and that the placement no longer names.
 	HeldShards []uint32 `json:"held_shards"`
 	// OnlyShard is the shard that the node was first set up for, if that was a single one.
 	OnlyShard *int `json:"only_shard,omitempty"`

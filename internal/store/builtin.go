@@ -113,13 +113,13 @@ func (s *builtinStorage) openEngine(directory string) (mvcc.Engine, error) {
 	return mvcc.NewMemoryEngine(), nil
 }
 
-func (s *builtinStorage) ListShards() ([]uint32, error) { return s.disk.ListShards() }
+func (s *builtinStorage) ListShards() ([]cluster.ShardID, error) { return s.disk.ListShards() }
 
 func (s *builtinStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
 	return s.disk.OpenBackend(shard), nil
 }
 
-func (s *builtinStorage) RemoveBackend(_ context.Context, _ uint32, backend storekit.Backend) error {
+func (s *builtinStorage) RemoveBackend(_ context.Context, _ cluster.ShardID, backend storekit.Backend) error {
 	return s.disk.RemoveBackend(backend.(*local.Backend))
 }
 

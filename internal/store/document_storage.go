@@ -24,7 +24,7 @@ func (s documentStorage) StartMaintenance(listShards func() []*shard.Shard) func
 			// A view that has not been replaced since belongs to store.
 			if store != nil && held.CheckReadable(view) == nil && view.Lifetime.Err() == nil {
 				loaded = append(loaded, indexer.Shard{
-					Index: held.Identity.Shard, State: view.ReplicaState, Store: store,
+					ID: held.ID, State: view.ReplicaState, Store: store,
 					IsBackupWriter: held.GetDirective(view.HistoryId).GetIsBackupWriter(),
 				})
 			}

@@ -29,18 +29,18 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	defer database.Close()
 	newBackend := func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
-		return database.NewBackend(getPostgresName(record, int(shard.Shard)), shard), nil
+		return database.NewBackend(getPostgresName(record, cluster.GetShardID(shard)), shard), nil
 	}
-	return host.Run(ctx, n, adapterStorage{newBackend, record})
+	return host.Run(ctx, n, postgresStorage{adapterStorage{newBackend, record}})
 }
 
 // getPostgresName returns what a shard's schema is named after: the node if it was set up for that shard alone, and
 // otherwise the node and the shard.
-func getPostgresName(record *adapterRecord, shard int) string {
-	if record.OnlyShard != nil && shard == *record.OnlyShard {
+func getPostgresName(record *adapterRecord, shard cluster.ShardID) string {
+	if record.OnlyShard != nil && shard == (cluster.ShardID{Index: uint32(*record.OnlyShard)}) {
 		return record.node.Name
 	}
-	return fmt.Sprintf("%s_shard_%d", record.node.Name, shard)
+	return fmt.Sprintf("%s_shard_%s", record.node.Name, shard)
 }
 
 // RunAdapter runs a host until ctx ends. It calls newBackend for each shard that the host gets, and closes the results.

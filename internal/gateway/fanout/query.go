@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/storewire"
@@ -97,7 +99,10 @@ func (r *Router[T]) AddSearch(tag T, search []byte) (queryCount int) {
 		encoded, start := wire.BeginLargeField(q.encoded, storewire.RequestSearches)
 		encoded = append(encoded, search...)
 		encoded = wire.AppendPacked(encoded, storewire.SearchShards, g.shards)
-		encoded = wire.AppendVarint(encoded, storewire.SearchSplitCount, uint64(s.splitCount))
+		if s.splitCount > 0 {
+			// The tag has two bytes.
+			encoded = protowire.AppendVarint(protowire.AppendTag(encoded, storewire.SearchSplitCount, protowire.VarintType), uint64(s.splitCount))
+		}
 		wire.EndLargeField(encoded, start)
 		q.encoded = encoded
 		r.submitQuery(q)

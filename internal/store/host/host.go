@@ -5,14 +5,13 @@
 //   - A query is answered only if every shard that it reads is on the host, had floor <= generation <= durable
 //     generation before and after it was read, and was not replaced in between.
 //   - A shard that is behind, paused or restoring delays no other shard.
-//   - The data of a shard is deleted only when the coordinator releases it.
+//   - The data of a shard is deleted only when the coordinator releases it, or its halves on this host have all of it.
 package host
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -44,7 +43,7 @@ var storeByKind = map[cluster.StoreKind]genpinv1.Store{
 	cluster.StoreDocument: genpinv1.Store_STORE_DOCUMENT,
 }
 
-// GetShardIdentity returns the identity of a shard of the store that n serves.
+// GetShardIdentity returns the identity of an initial shard of the store that n serves.
 func GetShardIdentity(n *node.Node, index uint32) *genpinv1.ShardIdentity {
 	return &genpinv1.ShardIdentity{
 		ClusterId:  n.Config.ClusterID,
@@ -63,34 +62,6 @@ type heldShard struct {
 	health  shardHealth
 	// engineBackend is the backend if that is a built-in one, and nil otherwise.
 	engineBackend engineBackend
-}
-
-// shardTable is an immutable set of shards.
-type shardTable struct {
-	// byIndex has an element for each shard of the store, which is nil unless the host holds it.
-	byIndex []*heldShard
-	// held is ascending.
-	held []*heldShard
-}
-
-// withShard returns a table that has replacement, which may be nil, at index.
-func (t *shardTable) withShard(index uint32, replacement *heldShard) *shardTable {
-	next := &shardTable{byIndex: slices.Clone(t.byIndex)}
-	next.byIndex[index] = replacement
-	for _, held := range next.byIndex {
-		if held != nil {
-			next.held = append(next.held, held)
-		}
-	}
-	return next
-}
-
-// findShard returns nil unless the host holds the shard.
-func (t *shardTable) findShard(index uint32) *heldShard {
-	if uint64(index) >= uint64(len(t.byIndex)) {
-		return nil
-	}
-	return t.byIndex[index]
 }
 
 // Host is one running store process.
@@ -114,6 +85,10 @@ type Host struct {
 	// directive is the latest, and directiveArrived has capacity 1.
 	directive        atomic.Pointer[genpinv1.HostDirective]
 	directiveArrived chan struct{}
+	// knownSplitCount is the highest of any directive or backup. splitTicked, of capacity 1, has runPlacement act on that.
+	knownSplitCount atomic.Uint32
+	splitTicked     chan struct{}
+	splitObstacle   atomic.Pointer[string]
 	// firstDirective has the version of the placement that applied when the process started.
 	firstDirective atomic.Pointer[genpinv1.HostDirective]
 
@@ -132,22 +107,26 @@ func newHost(n *node.Node, storage Storage) *Host {
 		storage:          storage,
 		supersededBudget: uint64(n.Config.GetHistoryBudget(n.Spec.Store)),
 		directiveArrived: make(chan struct{}, 1),
+		splitTicked:      make(chan struct{}, 1),
 	}
 	for _, index := range n.Spec.Shards {
 		h.configuredShards = append(h.configuredShards, uint32(index))
 	}
-	h.shards.Store(&shardTable{byIndex: make([]*heldShard, settings.ShardCount)})
+	h.shards.Store(newShardTable(settings.ShardCount, 0, nil))
+	h.splitObstacle.Store(new(string))
 	h.metrics = registerMetrics(h)
 	h.reporter = newReporter(h)
 	h.ticker = &ticker{handleTick: h.handleTick}
 	h.scheduler = newScheduler(h)
 	h.environment = &shard.Environment{
-		Node:           n,
-		FollowOutbox:   h.scheduler.followOutbox,
-		HandleChange:   h.handleChange,
-		RestorePermits: semaphore.NewWeighted(maxConcurrentRestores),
-		Restores:       h.metrics.restores,
-		Backups:        h.metrics.backups,
+		Node:             n,
+		FollowOutbox:     h.scheduler.followOutbox,
+		HandleChange:     h.handleChange,
+		FindAncestor:     h.findAncestor,
+		HandleSplitCount: h.learnSplitCount,
+		RestorePermits:   semaphore.NewWeighted(maxConcurrentRestores),
+		Restores:         h.metrics.restores,
+		Backups:          h.metrics.backups,
 	}
 	return h
 }
@@ -157,7 +136,7 @@ func newHost(n *node.Node, storage Storage) *Host {
 func Run(ctx context.Context, n *node.Node, storage Storage) (err error) {
 	h := newHost(n, storage)
 	defer func() {
-		for _, held := range h.shards.Load().held {
+		for _, held := range h.shards.Load().listShards() {
 			err = errors.Join(err, held.Backend.Close())
 		}
 	}()
@@ -172,11 +151,11 @@ func Run(ctx context.Context, n *node.Node, storage Storage) (err error) {
 		run := maintainer.StartMaintenance(h.listShards)
 		group.Go(func() error { return run(groupContext) })
 	}
-	for _, held := range h.shards.Load().held {
+	for _, held := range h.shards.Load().listShards() {
 		h.startShard(groupContext, group, held)
 	}
 	group.Go(func() error { return h.runPlacement(groupContext, group) })
-	for _, run := range []func(context.Context) error{n.Serve, h.scheduler.run, h.ticker.run, h.reporter.runCalls, h.runBackups} {
+	for _, run := range []func(context.Context) error{n.Serve, h.scheduler.run, h.ticker.run, h.reporter.runCalls, h.runBackups, h.runSpaceChecks} {
 		group.Go(func() error { return run(groupContext) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
@@ -198,11 +177,18 @@ func (h *Host) openInitialShards() error {
 	if err != nil {
 		return fmt.Errorf("list the stored shards: %w", err)
 	}
-	for _, index := range slices.Concat(h.configuredShards, stored) {
-		if h.shards.Load().findShard(index) != nil {
+	for _, id := range stored {
+		if _, err := h.openShard(id, true); err != nil {
+			return err
+		}
+	}
+	splitCount := h.shards.Load().splitCount
+	for _, index := range cluster.SplitShards(h.configuredShards, splitCount) {
+		id := cluster.ShardID{Index: index, SplitCount: splitCount}
+		if h.shards.Load().findShard(id) != nil {
 			continue
 		}
-		if _, err := h.openShard(index, true); err != nil {
+		if _, err := h.openShard(id, true); err != nil {
 			return err
 		}
 	}
@@ -238,6 +224,9 @@ func computeDurableGeneration(shards []*heldShard) uint64 {
 func (h *Host) handleTick() {
 	h.reporter.handleTick()
 	h.scheduler.handleTick()
+	if h.hasSplitWork() {
+		wait.Notify(h.splitTicked)
+	}
 	h.changeMutex.Lock()
 	defer h.changeMutex.Unlock()
 	for _, held := range h.shards.Load().held {

@@ -40,8 +40,9 @@ type shardCollector struct{ host *Host }
 func (shardCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (c shardCollector) Collect(output chan<- prometheus.Metric) {
-	for _, held := range c.host.shards.Load().held {
-		labels := prometheus.Labels{"shard": fmt.Sprint(held.Identity.Shard)}
+	table := c.host.shards.Load()
+	for _, held := range table.held {
+		labels := prometheus.Labels{"shard": fmt.Sprint(table.getIndex(held))}
 		emit := func(name, help string, valueType prometheus.ValueType, value uint64) {
 			output <- prometheus.MustNewConstMetric(prometheus.NewDesc(MetricPrefix+name, help, nil, labels), valueType, float64(value))
 		}

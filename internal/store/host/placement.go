@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/internal/wait"
@@ -20,8 +21,9 @@ import (
 func (h *Host) readConfiguredShards() []uint32 {
 	var heldShards, fileShards []uint32
 	for _, held := range h.shards.Load().held {
-		heldShards = append(heldShards, held.Identity.Shard)
+		heldShards = append(heldShards, held.ID.GetAncestor(0).Index)
 	}
+	heldShards = slices.Compact(heldShards)
 	if slices.Equal(heldShards, h.configuredShards) {
 		return h.configuredShards
 	}
@@ -44,14 +46,29 @@ func (h *Host) readConfiguredShards() []uint32 {
 	return fileShards
 }
 
-// acceptDirective passes directive to the shards, and wakes runPlacement if it adds or releases one.
+// acceptDirective passes directive to the shards, and wakes runPlacement if it adds or releases one. A shard that is
+// undivided or pending takes the entry of its first index.
 func (h *Host) acceptDirective(directive *genpinv1.HostDirective) {
 	table := h.shards.Load()
+	if directive.SplitCount < table.splitCount {
+		// The next report tells the coordinator of the split.
+		return
+	}
+	h.learnSplitCount(directive.SplitCount)
 	hasWork := directive.PlacementVersion != h.placementVersion.Load()
 	for _, entry := range directive.Shards {
-		held := table.findShard(entry.Shard)
+		id := cluster.ShardID{Index: entry.Shard, SplitCount: directive.SplitCount}
+		offerEntry := func(held *heldShard) {
+			if first, _ := held.ID.GetRange(id.SplitCount); first == id.Index {
+				held.AcceptDirective(entry.Directive)
+			}
+		}
+		held := table.findShard(id)
 		if held != nil {
-			held.AcceptDirective(entry.Directive)
+			offerEntry(held)
+		}
+		for _, half := range table.pending {
+			offerEntry(half)
 		}
 		hasWork = hasWork || (held != nil) == entry.IsReleased
 	}
@@ -62,42 +79,64 @@ func (h *Host) acceptDirective(directive *genpinv1.HostDirective) {
 	}
 }
 
-// runPlacement adds and removes the shards that directives name. Their goroutines join group.
-func (h *Host) runPlacement(ctx context.Context, group *errgroup.Group) error {
-	for wait.Receive(ctx, h.directiveArrived) == nil {
-		directive := h.directive.Load()
-		for _, entry := range directive.Shards {
-			held := h.shards.Load().findShard(entry.Shard)
-			if held != nil && entry.IsReleased {
-				h.removeShard(ctx, held)
-			} else if held == nil && !entry.IsReleased {
-				added, err := h.openShard(entry.Shard, directive.PlacementVersion == h.firstDirective.Load().PlacementVersion)
-				if err != nil {
-					return err
-				}
-				h.node.Logger.Info("adding a shard", "shard", entry.Shard)
-				h.startShard(ctx, group, added)
-			}
+// runPlacement adds and removes the shards that directives name, and divides shards. Their goroutines join group.
+func (h *Host) runPlacement(ctx context.Context, group *errgroup.Group) (err error) {
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-h.directiveArrived:
+			err = h.applyDirective(ctx, group, h.directive.Load())
+		case <-h.splitTicked:
+			err = h.advanceSplit(ctx, group)
 		}
-		h.placementVersion.Store(directive.PlacementVersion)
-		h.handleChange()
 	}
+	return err
+}
+
+func (h *Host) applyDirective(ctx context.Context, group *errgroup.Group, directive *genpinv1.HostDirective) error {
+	h.adoptSplitCount()
+	if directive.SplitCount != h.shards.Load().splitCount {
+		return nil
+	}
+	releasedCounts := map[*heldShard]uint32{}
+	for _, entry := range directive.Shards {
+		id := cluster.ShardID{Index: entry.Shard, SplitCount: directive.SplitCount}
+		held := h.shards.Load().findShard(id)
+		if held != nil && entry.IsReleased {
+			// An undivided shard goes once every shard in it is released.
+			releasedCounts[held]++
+			if first, end := held.ID.GetRange(id.SplitCount); releasedCounts[held] == end-first {
+				h.releaseShard(ctx, held)
+			}
+		} else if held == nil && !entry.IsReleased {
+			added, err := h.openShard(id, directive.PlacementVersion == h.firstDirective.Load().PlacementVersion)
+			if err != nil {
+				return err
+			}
+			h.node.Logger.Info("adding a shard", "shard", id)
+			h.startShard(ctx, group, added)
+		}
+	}
+	h.placementVersion.Store(directive.PlacementVersion)
+	h.handleChange()
 	return nil
 }
 
 // openShard adds a shard to the table. isRequired is the initial shardHealth.isRequired.
-func (h *Host) openShard(index uint32, isRequired bool) (*heldShard, error) {
-	identity := GetShardIdentity(h.node, index)
-	if index >= identity.ShardCount {
-		return nil, fmt.Errorf("open shard %d: the %s store has %d shards", index, h.node.Spec.Store, identity.ShardCount)
+func (h *Host) openShard(id cluster.ShardID, isRequired bool) (*heldShard, error) {
+	initial := GetShardIdentity(h.node, 0)
+	if !id.IsValid(int(initial.ShardCount)) {
+		return nil, fmt.Errorf("open shard %s: the %s store has %d shards", id, h.node.Spec.Store, initial.ShardCount)
 	}
+	identity := checkpoint.GetRelative(initial, id)
 	backend, err := h.storage.OpenBackend(identity)
 	if err != nil {
-		return nil, fmt.Errorf("open shard %d: %w", index, err)
+		return nil, fmt.Errorf("open shard %s: %w", id, err)
 	}
 	held := &heldShard{Shard: shard.New(h.environment, identity, backend), stopped: make(chan struct{}), health: shardHealth{isRequired: isRequired}}
 	held.engineBackend, _ = backend.(engineBackend)
-	h.shards.Store(h.shards.Load().withShard(index, held))
+	h.shards.Store(h.shards.Load().withShard(held))
 	return held, nil
 }
 
@@ -109,17 +148,27 @@ func (h *Host) startShard(ctx context.Context, group *errgroup.Group, held *held
 	})
 }
 
+// releaseShard removes held, and before it the pending shards that would take its place.
+func (h *Host) releaseShard(ctx context.Context, held *heldShard) {
+	for _, half := range h.shards.Load().pending {
+		if held.ID.Contains(half.ID) {
+			h.removeShard(ctx, half)
+		}
+	}
+	h.removeShard(ctx, held)
+}
+
 func (h *Host) removeShard(ctx context.Context, held *heldShard) {
-	index := held.Identity.Shard
-	h.shards.Store(h.shards.Load().withShard(index, nil))
+	h.shards.Store(h.shards.Load().withoutShard(held))
 	held.stop()
 	<-held.stopped
-	if err := h.storage.RemoveBackend(ctx, index, held.Backend); err != nil {
+	h.node.Faults.Reach(FailpointShardStopped)
+	if err := h.storage.RemoveBackend(ctx, held.ID, held.Backend); err != nil {
 		// Nothing depends on the files, and the next start tries again.
-		h.node.Logger.Warn("cannot delete the data of a released shard", "shard", index, "error", err)
+		h.node.Logger.Warn("cannot delete the data of a released shard", "shard", held.ID, "error", err)
 		return
 	}
-	h.node.Logger.Info("removed a shard that other hosts have taken over", "shard", index)
+	h.node.Logger.Info("removed a shard that other hosts or its halves have taken over", "shard", held.ID)
 }
 
 func (h *Host) newAbsentShardError(index uint32) *apierror.Error {
@@ -141,7 +190,7 @@ func (s *transferService) FetchCheckpoint(request *genpinv1.FetchCheckpointReque
 	if request.Shard == nil {
 		return table.held[0].SendCheckpoint(request, stream)
 	}
-	held := table.findShard(*request.Shard)
+	held := table.findShard(cluster.GetShardID(request))
 	if held == nil {
 		return s.host.newAbsentShardError(*request.Shard)
 	}

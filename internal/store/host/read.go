@@ -47,14 +47,15 @@ func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRe
 	var lowest *shard.View
 	var historyID uint64
 	refusal := apierror.New(apierror.StoreUnavailable, "host %s holds no shard at generation %d", s.node.Name, minGeneration)
-	for _, held := range s.shards.Load().held {
+	table := s.shards.Load()
+	for _, held := range table.held {
 		current := held.GetView()
 		err := cmp.Or(held.CheckReadable(current), held.CheckAncestor(current, request.Generation))
 		if err == nil {
 			err = admitHistory(current, &historyID)
 		}
 		if err != nil {
-			refusal = err.WithShard(s.store, int(held.Identity.Shard))
+			refusal = err.WithShard(s.store, int(table.getIndex(held)))
 		} else if current.Generation >= minGeneration && (lowest == nil || current.Generation < lowest.Generation) {
 			lowest = current
 		}
@@ -72,9 +73,14 @@ func (s *readService) GetSchema(_ context.Context, request *genpinv1.GetSchemaRe
 // ListShards implements StoreService.
 func (s *readService) ListShards(context.Context, *genpinv1.ListShardsRequest) (*genpinv1.ListShardsResponse, error) {
 	response := &genpinv1.ListShardsResponse{}
-	for _, held := range s.shards.Load().held {
-		if held.CheckReadable(held.GetView()) == nil {
-			response.Shards = append(response.Shards, held.Identity.Shard)
+	table := s.shards.Load()
+	for _, held := range table.held {
+		if held.CheckReadable(held.GetView()) != nil {
+			continue
+		}
+		response.Shards = append(response.Shards, held.ID.Index)
+		if table.splitCount > 0 {
+			response.SplitCounts = append(response.SplitCounts, held.ID.SplitCount)
 		}
 	}
 	return response, nil

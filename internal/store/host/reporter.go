@@ -76,11 +76,16 @@ func (p *reporter) sendLocked(identity *genpinv1.ReplicaIdentity) {
 	report := &genpinv1.HostReport{Identity: identity, PlacementVersion: p.host.placementVersion.Load()}
 	if identity != nil {
 		report.ConfiguredShards = p.configuredShards
+		_, report.CanSplit = p.host.storage.(Splitter)
 	}
-	for _, held := range p.host.shards.Load().held {
+	table := p.host.shards.Load()
+	report.SplitCount = table.splitCount
+	report.SplitObstacle = *p.host.splitObstacle.Load()
+	for _, held := range table.held {
 		shardReport := held.BuildReport()
+		table.addPendingShards(held, shardReport)
 		shardReport.HistoryBudgetBytes = p.host.supersededBudget
-		report.Shards = append(report.Shards, &genpinv1.ShardReport{Shard: held.Identity.Shard, Report: shardReport})
+		report.Shards = append(report.Shards, &genpinv1.ShardReport{Shard: held.ID.Index, SplitCount: held.ID.SplitCount, Report: shardReport})
 	}
 	// A failed Send also fails Recv, which handles it.
 	_ = p.stream.Send(report)

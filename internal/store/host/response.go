@@ -80,7 +80,7 @@ type readAttempt struct {
 	table *shardTable
 	// historyID is that of every shard that the attempt reads, or 0 if none has data.
 	historyID uint64
-	// shards has an element for each shard of the store.
+	// shards has an element for each index of table.
 	shards []shardAccess
 	// schemas has the generations of the admitted queries.
 	schemas storewire.GenerationSchemas
@@ -133,7 +133,7 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 	a.postponedWalks = nil
 	isAnyReadable := false
 	for _, held := range a.table.held {
-		access := &a.shards[held.Identity.Shard]
+		access := &a.shards[a.table.getIndex(held)]
 		*access = shardAccess{held: held, view: held.GetView(), refusal: refusal, oldestGeneration: math.MaxUint64}
 		if refusal == nil {
 			access.refusal = held.CheckReadable(access.view)
@@ -173,7 +173,7 @@ func admitHistory(current *shard.View, historyID *uint64) *apierror.Error {
 func (a *readAttempt) finish() (isValid bool) {
 	isValid = true
 	for _, held := range a.table.held {
-		access := &a.shards[held.Identity.Shard]
+		access := &a.shards[a.table.getIndex(held)]
 		isValid = isValid && access.isStillValid()
 		if access.queryCount > 0 {
 			held.CountQueries(access.queryCount)
@@ -184,7 +184,7 @@ func (a *readAttempt) finish() (isValid bool) {
 }
 
 func (a *readAttempt) getKeyShard(key []byte) int {
-	return cluster.GetKeyBytesShard(key, len(a.shards))
+	return int(a.table.firstIndexes[cluster.GetKeyBytesShard(key, len(a.shards))])
 }
 
 // GetReader implements walk.Source.
@@ -313,9 +313,14 @@ func (a *readAttempt) admitSearch(query *genpinv1.SearchQuery) *genpinv1.Error {
 		return apierror.New(apierror.StoreUnavailable, "the search lists no shards, but host %s does not hold exactly one: upgrade the gateway", a.host.node.Name).ToProto()
 	}
 	for position, index := range indexes {
-		if uint64(index) >= uint64(len(a.shards)) || position > 0 && index <= indexes[position-1] {
-			return apierror.NewInvalidField("shards", index, "expected ascending shards below %d", len(a.shards)).ToProto()
+		id := cluster.ShardID{Index: index, SplitCount: query.SplitCount}
+		if !id.IsValid(a.table.getInitialCount()) || position > 0 && index <= indexes[position-1] {
+			return apierror.NewInvalidField("shards", index, "expected ascending shards below %d, doubled split_count times", a.table.getInitialCount()).ToProto()
 		}
+	}
+	indexes, isExact := a.table.resolveShards(indexes, query.SplitCount)
+	if !isExact {
+		return a.recordError(int(indexes[0]), apierror.New(apierror.StoreUnavailable, "host %s cannot search the shard alone until it has divided it", a.host.node.Name))
 	}
 	if a.host.store != genpinv1.Store_STORE_DOCUMENT {
 		return a.recordError(int(indexes[0]), apierror.NewInvalidField("searches", 1, "only the document store answers searches"))
@@ -334,7 +339,7 @@ func (a *readAttempt) admitSearch(query *genpinv1.SearchQuery) *genpinv1.Error {
 	if err := checkRestrictions(a.shards[indexes[0]].view.Control.GetSchema(), query); err != nil {
 		return a.recordError(int(indexes[0]), err)
 	}
-	a.searches = append(a.searches, Search{Query: query, Backends: a.backends[start:]})
+	a.searches = append(a.searches, Search{Query: query, Backends: a.backends[start:], shardIndexes: indexes})
 	return nil
 }
 
@@ -364,14 +369,14 @@ func (a *readAttempt) appendSearches(ctx context.Context, buffer []byte, queries
 		a.host.storage.Search(ctx, a.searches)
 	}
 	searches := a.searches
-	for index, query := range queries {
+	for index := range queries {
 		if a.failures[index] != nil {
 			buffer = appendSearchResult(buffer, &genpinv1.SearchResult{Error: a.failures[index]})
 			continue
 		}
 		search := &searches[0]
 		searches = searches[1:]
-		buffer = a.appendSearchOutcome(buffer, search, int(a.listSearchedShards(query)[search.FailedIndex]))
+		buffer = a.appendSearchOutcome(buffer, search, int(search.shardIndexes[search.FailedIndex]))
 		if search.Result.Release != nil {
 			search.Result.Release()
 		}

@@ -76,7 +76,7 @@ func newLoadedHost(t testing.TB, keyCount int, states ...*genpinv1.ReplicaState)
 			return chunk, nil
 		}))
 		held := &heldShard{Shard: shard.New(h.environment, GetShardIdentity(n, uint32(index)), backend), engineBackend: backend}
-		h.shards.Store(h.shards.Load().withShard(uint32(index), held))
+		h.shards.Store(h.shards.Load().withShard(held))
 		running.Go(func() { assert.NoError(t, held.Run(t.Context())) })
 		<-isServing
 	}

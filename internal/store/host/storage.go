@@ -4,6 +4,7 @@ import (
 	"context"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -11,11 +12,11 @@ import (
 // Storage provides the backends of a host, and the operations that span several of them. It is safe for concurrent use.
 type Storage interface {
 	// ListShards returns the shards that are known to have data.
-	ListShards() ([]uint32, error)
+	ListShards() ([]cluster.ShardID, error)
 	// OpenBackend returns the backend of a shard, which has not been loaded.
 	OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error)
 	// RemoveBackend deletes the data of backend and closes it.
-	RemoveBackend(ctx context.Context, shard uint32, backend storekit.Backend) error
+	RemoveBackend(ctx context.Context, shard cluster.ShardID, backend storekit.Backend) error
 	// Commit is Backend.Commit of batches[i] on backends[i]. It stores each result in results[i]. isInSpan says that
 	// the batches are part of a large transaction, which arrives as fast as it is applied while reads go on.
 	Commit(ctx context.Context, backends []storekit.Backend, batches []*genpinv1.CommitBatch, isInSpan bool, results []error)
@@ -40,4 +41,7 @@ type Search struct {
 	Result storekit.SearchResult
 	// FailedIndex is the index in Backends that Result.Err came from, or 0.
 	FailedIndex int
+
+	// shardIndexes has the index of the shard of each of Backends.
+	shardIndexes []uint32
 }

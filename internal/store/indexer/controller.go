@@ -96,7 +96,7 @@ func (x *Indexer) Run(ctx context.Context) error {
 
 // runStep carries out at most one step. isBusy says that the next one may be due at once.
 func (c *controller) runStep(ctx context.Context) (isBusy bool, _ error) {
-	shard, isReadable := c.findShard(0)
+	shard, isReadable := c.findFirstShard()
 	if !isReadable || !shard.IsBackupWriter {
 		c.session = nil
 		c.setProgress(nil)
@@ -172,7 +172,7 @@ func (c *controller) observe(requirements []definition.Requirement, manifest *ge
 			index.UncalibratedRowShare = estimateNewRowShare(shards[0], requirement.Key, calibration.Generation)
 		}
 		// Keys are hashed, so the shards of this host stand for all.
-		index.RowCount = index.RowCount * uint64(t.shardCount) / uint64(max(len(shards), 1))
+		index.RowCount = index.RowCount * uint64(t.shardCount) / max(t.countShards(shards), 1)
 		for _, host := range t.hosts {
 			for _, status := range host.state.GetIndexes() {
 				if definition.GetKey(status.Entry) == requirement.Key {

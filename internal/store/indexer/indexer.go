@@ -15,6 +15,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/definition"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/store/document"
@@ -25,7 +26,7 @@ const sampleResponseBytes = 256 << 10
 
 // Shard is a readable shard of the host.
 type Shard struct {
-	Index          uint32
+	ID             cluster.ShardID
 	State          *genpinv1.ReplicaState
 	Store          *document.Store
 	IsBackupWriter bool
@@ -58,14 +59,19 @@ func New(n *node.Node, index *document.Index, listShards func() []Shard) *Indexe
 	return x
 }
 
-// findShard reports whether the shard is readable on this host.
-func (x *Indexer) findShard(index uint32) (Shard, bool) {
+// findShard returns the readable shard of this host that contains id.
+func (x *Indexer) findShard(id cluster.ShardID) (Shard, bool) {
 	for _, shard := range x.listShards() {
-		if shard.Index == index {
+		if shard.ID.Contains(id) {
 			return shard, true
 		}
 	}
 	return Shard{}, false
+}
+
+// findFirstShard returns shard 0 if that is readable on this host, at whichever split count the host has it.
+func (x *Indexer) findFirstShard() (Shard, bool) {
+	return x.findShard(cluster.ShardID{SplitCount: cluster.MaxSplitCount})
 }
 
 func (x *Indexer) setProgress(progress map[definition.Key]indexProgress) {
@@ -82,7 +88,7 @@ func (x *Indexer) getProgress() map[definition.Key]indexProgress {
 
 // listStatuses returns nothing unless shard 0 is readable on this host.
 func (x *Indexer) listStatuses() (statuses []*genpinv1.IndexStatus) {
-	shard, isReadable := x.findShard(0)
+	shard, isReadable := x.findFirstShard()
 	if !isReadable {
 		return nil
 	}
@@ -119,13 +125,19 @@ func (x *Indexer) GetIndexState(_ context.Context, request *genpinv1.GetIndexSta
 
 // SampleRows implements IndexService.
 func (x *Indexer) SampleRows(request *genpinv1.SampleRowsRequest, call grpc.ServerStreamingServer[genpinv1.SampleRowsResponse]) error {
-	shard, isReadable := x.findShard(request.Shard)
+	id := cluster.GetShardID(request)
+	shard, isReadable := x.findShard(id)
 	if !isReadable {
 		return apierror.New(apierror.StoreUnavailable, "shard %d is not readable on host %s", request.Shard, x.node.Name)
 	}
+	request.Limit <<= id.SplitCount - shard.ID.SplitCount
 	response := &genpinv1.SampleRowsResponse{}
 	byteCount := 0
 	err := shard.Store.SampleRows(request, shard.State.Generation, func(row *genpinv1.SampledRow) error {
+		// The sample of an undivided shard has the rows of its other parts too.
+		if cluster.GetKeyBytesShard(row.Id, x.node.Config.Stores.Document.ShardCount<<id.SplitCount) != int(id.Index) {
+			return nil
+		}
 		response.Rows = append(response.Rows, row)
 		if byteCount += row.SizeVT(); byteCount < sampleResponseBytes {
 			return nil

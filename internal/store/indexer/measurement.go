@@ -127,6 +127,7 @@ func measureBatch(ctx context.Context, n *node.Node, probes []probe, definitionI
 
 // trialSearcher searches the whole document store at one generation, as a gateway does.
 type trialSearcher struct {
+	splitCount  uint32
 	generation  uint64
 	assignments []assignment
 	// calls is indexed like assignments.
@@ -139,7 +140,7 @@ func openTrialSearcher(ctx context.Context, n *node.Node, definitionID uint64) (
 	if err != nil {
 		return nil, err
 	}
-	s := &trialSearcher{generation: t.publishedGeneration}
+	s := &trialSearcher{generation: t.publishedGeneration, splitCount: t.splitCount}
 	if s.assignments, err = t.assignShards(definitionID); err != nil {
 		return nil, err
 	}
@@ -160,7 +161,7 @@ func (s *trialSearcher) search(probes []probe, trial *genpinv1.SearchTrial) ([][
 		for _, member := range probes {
 			query := member.query
 			request.Searches = append(request.Searches, &genpinv1.SearchQuery{
-				Generation: s.generation, Shards: assigned.shards, Trial: trial,
+				Generation: s.generation, Shards: assigned.shards, SplitCount: s.splitCount, Trial: trial,
 				Vector: query.Vector, VectorName: query.VectorName, K: query.K, Filters: query.Filters, Predicate: query.Predicate,
 			})
 		}

@@ -21,6 +21,7 @@ var errNoCoordinator = errors.New("no coordinator leader has answered")
 type topology struct {
 	publishedGeneration uint64
 	shardCount          int
+	splitCount          uint32
 	isMoving            bool
 	// hosts has those with a connected replica.
 	hosts []*peerHost
@@ -46,6 +47,8 @@ func fetchTopology(ctx context.Context, n *node.Node) (*topology, error) {
 		return nil, errNoCoordinator
 	}
 	t := &topology{publishedGeneration: status.Publication.GetPublishedGeneration(), shardCount: n.Config.Stores.Document.ShardCount}
+	t.splitCount = status.FindStoreShards(genpinv1.Store_STORE_DOCUMENT).GetSplitCount()
+	t.shardCount <<= t.splitCount
 	t.isMoving = slices.ContainsFunc(status.Moves, func(move *genpinv1.ShardMove) bool {
 		// A host that does not report may be lost for good.
 		return move.Store == genpinv1.Store_STORE_DOCUMENT && move.Phase != genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_UNREACHABLE
@@ -104,6 +107,15 @@ func (t *topology) callHosts(ctx context.Context, timeout time.Duration, call fu
 	calls.Wait()
 }
 
+// countShards returns how many of the store's shards are in shards, of which some may be undivided.
+func (t *topology) countShards(shards []Shard) (shardCount uint64) {
+	for _, shard := range shards {
+		first, end := shard.ID.GetRange(t.splitCount)
+		shardCount += uint64(end - first)
+	}
+	return shardCount
+}
+
 // isBuilt reports whether every shard has an in-sync replica, and each of those has built the definition.
 func (t *topology) isBuilt(definitionID uint64) bool {
 	_, err := t.assignShards(definitionID)
@@ -150,6 +162,7 @@ func (t *topology) sampleRows(ctx context.Context, request *genpinv1.SampleRowsR
 		for _, shard := range assigned.shards {
 			shardRequest := &genpinv1.SampleRowsRequest{
 				Kind: request.Kind, Name: request.Name, OnlyLabels: request.OnlyLabels, Shard: shard, Limit: limit,
+				SplitCount: t.splitCount,
 			}
 			if err := assigned.host.sampleRows(ctx, shardRequest, visit); err != nil {
 				return fmt.Errorf("sample document shard %d on %s: %w", shard, assigned.host.name, err)

@@ -111,3 +111,8 @@ func (d *Disk) hasSpareBytes(byteCount int64) bool {
 	targetBytes := computeTargetBytes() - d.admission.temporaryBytes.Load()
 	return targetBytes <= d.reclaimSpace(targetBytes)
 }
+
+// GetSpareBytes returns the free space beyond what the next round of checkpoints needs.
+func (d *Disk) GetSpareBytes() uint64 {
+	return uint64(max(d.getAvailableBytes()-d.reservedBytes.Load(), 0))
+}

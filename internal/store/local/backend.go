@@ -26,7 +26,9 @@ var errNotLoaded = fmt.Errorf("%w: the data is not loaded", storekit.ErrUnavaila
 type Backend struct {
 	disk  *Disk
 	shard *genpinv1.ShardIdentity
-	files checkpointFiles
+	// number is the packed id of shard, by which the log and the Disk know it.
+	number uint32
+	files  checkpointFiles
 	// readable is nil unless the data is completely loaded.
 	readable atomic.Pointer[dataset]
 
@@ -77,7 +79,7 @@ func (b *Backend) Commit(_ context.Context, batch *genpinv1.CommitBatch) error {
 
 // beginCommit labels batch with the shard and returns its log record, which is valid until finishCommit.
 func (b *Backend) beginCommit(batch *genpinv1.CommitBatch) []byte {
-	batch.Shard = &b.shard.Shard
+	batch.Shard = &b.number
 	size := batch.SizeVT()
 	b.record = slices.Grow(b.record[:0], size)[:size]
 	_, _ = batch.MarshalToSizedBufferVT(b.record) // It cannot fail for this message.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -78,7 +79,7 @@ func (d *Disk) RunCheckpointer(ctx context.Context) {
 			startedAt := time.Now()
 			if err := d.replaceCheckpoint(ctx, due); err != nil {
 				if ctx.Err() == nil {
-					d.options.Logger.Warn("checkpoint failed", "shard", due.shard.Shard, "error", err)
+					d.options.Logger.Warn("checkpoint failed", "shard", cluster.GetShardID(due.shard), "error", err)
 				}
 				space := d.estimateRound().space
 				_ = wait.Sleep(ctx, computeRetryDelay(settings.Interval, time.Since(startedAt), space.getRequiredBytes()))
@@ -207,7 +208,7 @@ func (b *Backend) writeCheckpoint(ctx context.Context) error {
 	admission.temporaryBytes.Store(0)
 	info := &checkpointInfo{mark: source.mark, byteCount: byteCount, time: time.Now(), duration: time.Since(startedAt)}
 	b.setCheckpoint(info)
-	options.Logger.Info("wrote checkpoint", "shard", b.shard.Shard, "generation", source.state.Generation, "bytes", byteCount, "duration", info.duration)
+	options.Logger.Info("wrote checkpoint", "shard", cluster.GetShardID(b.shard), "generation", source.state.Generation, "bytes", byteCount, "duration", info.duration)
 	if _, _, err = b.files.removeOld(); err != nil {
 		return err
 	}

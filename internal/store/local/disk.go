@@ -20,7 +20,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -101,36 +100,36 @@ func (d *Disk) Close() {
 
 // ListShards returns the shards that have a directory. A Backend must be opened for each before any is loaded, because
 // the log is kept only for the shards that have one.
-func (d *Disk) ListShards() ([]uint32, error) {
+func (d *Disk) ListShards() ([]cluster.ShardID, error) {
 	names, err := d.options.FS.List(d.options.Directory)
 	if err != nil {
 		return nil, err
 	}
-	var shards []uint32
+	var shards []cluster.ShardID
 	for _, name := range names {
-		digits, isShard := strings.CutPrefix(name, shardDirectoryPrefix)
-		shard, err := strconv.ParseUint(digits, 10, 32)
-		if isShard && err == nil {
-			shards = append(shards, uint32(shard))
+		text, isShard := strings.CutPrefix(name, shardDirectoryPrefix)
+		if shard, isValid := cluster.ParseShardID(text); isShard && isValid {
+			shards = append(shards, shard)
 		}
 	}
 	return shards, nil
 }
 
-func (d *Disk) getShardDirectory(shard uint32) string {
-	return d.options.FS.PathJoin(d.options.Directory, fmt.Sprint(shardDirectoryPrefix, shard))
+func (d *Disk) getShardDirectory(shard cluster.ShardID) string {
+	return d.options.FS.PathJoin(d.options.Directory, shardDirectoryPrefix+shard.String())
 }
 
 // OpenBackend returns the Backend of a shard that has none. It touches no file.
 func (d *Disk) OpenBackend(shard *genpinv1.ShardIdentity) *Backend {
 	b := &Backend{
-		disk:  d,
-		shard: shard,
-		files: checkpointFiles{fs: d.options.FS, directory: d.getShardDirectory(shard.Shard)},
+		disk:   d,
+		shard:  shard,
+		number: cluster.GetShardID(shard).Pack(),
+		files:  checkpointFiles{fs: d.options.FS, directory: d.getShardDirectory(cluster.GetShardID(shard))},
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.backends[shard.Shard] = b
+	d.backends[b.number] = b
 	return b
 }
 
@@ -139,7 +138,7 @@ func (d *Disk) RemoveBackend(b *Backend) error {
 	// Another shard's Load may be loading b.
 	d.loadMutex.Lock()
 	d.mutex.Lock()
-	delete(d.backends, b.shard.Shard)
+	delete(d.backends, b.number)
 	d.mutex.Unlock()
 	d.loadMutex.Unlock()
 	if err := b.Close(); err != nil {

@@ -47,7 +47,7 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 		loads := map[uint32]*loadResult{}
 		for _, other := range d.listBackends() {
 			if other == b || !other.hasBeenLoaded {
-				loads[other.shard.Shard] = &loadResult{backend: other}
+				loads[other.number] = &loadResult{backend: other}
 			}
 		}
 		if err := d.loadBackends(ctx, loads); err != nil {

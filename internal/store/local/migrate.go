@@ -8,6 +8,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wal"
 )
 
@@ -56,7 +57,7 @@ func (d *Disk) migrateFormat1() error {
 	if err := errors.Join(wal.SyncDirectory(fs, root), wal.SyncDirectory(fs, dataPath)); err != nil {
 		return err
 	}
-	if err := fs.Rename(dataPath, d.getShardDirectory(d.options.Format1Shard.Shard)); err != nil {
+	if err := fs.Rename(dataPath, d.getShardDirectory(cluster.GetShardID(d.options.Format1Shard))); err != nil {
 		return err
 	}
 	return wal.SyncDirectory(fs, root)

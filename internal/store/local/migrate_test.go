@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wal"
 )
 
@@ -63,7 +64,7 @@ func TestFormat1SurvivesCrashAtEveryStepOfMigration(t *testing.T) {
 				d := openDisk(t, disk, "/host", format1Shard)
 				shards, err := d.ListShards()
 				require.NoError(t, err)
-				require.Equal(t, []uint32{format1Shard.Shard}, shards)
+				require.Equal(t, []cluster.ShardID{{Index: format1Shard.Shard}}, shards)
 				// Shard 0 must not take the records that name no shard.
 				added := d.OpenBackend(&genpinv1.ShardIdentity{})
 				migrated := d.OpenBackend(format1Shard)

@@ -118,18 +118,33 @@ func (s *Shard) openHistory(ctx context.Context, historyID uint64) (*backup.Hist
 	return backup.OpenHistory(ctx, s.node.Config.BackupURL, s.node.Config.ClusterID, historyID)
 }
 
-// openRepository returns the shard's backups, and the repository that has them. The caller must close that.
+// openRepository returns the backups from which the shard can be restored, and its repository. The caller must close that.
 func (s *Shard) openRepository(ctx context.Context, historyID uint64) (*backup.Repository, []backup.Backup, error) {
 	history, err := s.openHistory(ctx, historyID)
 	if err != nil {
 		return nil, nil, err
 	}
-	repository := history.GetBackups(s.Identity)
-	backups, err := s.listBackups(ctx, repository)
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	// The hosts of a restored cluster have no other record of its splits.
+	splitCount, err := history.FindSplitCount(ctx, s.Identity.Store, int(s.Identity.ShardCount>>s.ID.SplitCount))
 	if err != nil {
 		return nil, nil, errors.Join(err, history.Close())
 	}
-	return repository, backups, nil
+	s.environment.HandleSplitCount(splitCount)
+	repository := history.GetBackups(s.Identity)
+	backups, err := repository.ListUsableBackups(ctx)
+	if err != nil {
+		return nil, nil, errors.Join(err, history.Close())
+	}
+	return repository, backup.DropSkipped(backups, s.GetView().GetLineage()), nil
+}
+
+// removeReplacedBackups deletes the backups of the shard's ancestors once their descendants have enough of their own.
+func (s *Shard) removeReplacedBackups(current *View, repository *backup.Repository) error {
+	ctx, cancel := context.WithTimeout(current.Lifetime, storageTimeout)
+	defer cancel()
+	return repository.RemoveReplacedBackups(ctx, len(s.node.Config.Outbox.Sets), current.GetLineage())
 }
 
 // listBackups omits the backups of generations that the replica's lineage has skipped, and records the second-newest.
@@ -165,6 +180,9 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		age, err := s.estimateBackupAge(current, history, backups)
 		s.backupSchedule.inheritedTime = time.Now().Add(-age)
 		return err
+	}
+	if err := s.removeReplacedBackups(current, repository); err != nil {
+		s.logger.Warn("cannot remove the backups from before a split", "error", err)
 	}
 	var previous backup.Backup
 	if len(backups) > 0 {

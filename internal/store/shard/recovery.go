@@ -94,6 +94,11 @@ func (s *Shard) loadAndFollow(ctx context.Context) error {
 		return err
 	}
 	if state.Generation == 0 {
+		if err := s.copyAncestor(ctx); err != nil {
+			return err
+		}
+	}
+	if state.Generation == 0 && s.GetView().Lifetime == nil {
 		s.waitForHistory(ctx)
 		if _, err := s.restoreData(ctx, state); errors.Is(err, errRestoreInterrupted) {
 			// The outbox may still have everything, so the failed sources are not tried again first.
@@ -135,6 +140,7 @@ func (s *Shard) loadData(ctx context.Context) (*genpinv1.ReplicaState, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load shard %d of replica %s: %w", s.Identity.Shard, s.node.Name, err)
 	}
+	s.isKnownEmpty.Store(state.Generation == 0)
 	s.logger.Info("loaded data", "generation", state.Generation, "floor", state.Floor, "duration", time.Since(startedAt))
 	return state, nil
 }
@@ -155,7 +161,7 @@ func (s *Shard) waitForHistory(ctx context.Context) {
 func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (isRestored bool, err error) {
 	request := &genpinv1.FetchCheckpointRequest{
 		HistoryId: cmp.Or(state.HistoryId, s.directive.Load().HistoryId), AfterGeneration: state.Generation,
-		Shard: &s.Identity.Shard, HasOtherSource: !s.lacksOtherSource,
+		Shard: &s.Identity.Shard, SplitCount: s.ID.SplitCount, HasOtherSource: !s.lacksOtherSource,
 	}
 	if request.HistoryId == 0 {
 		return false, errors.New("no coordinator has named the history")
@@ -234,7 +240,7 @@ func (s *Shard) listPeers() []*genpinv1.ReplicaRoute {
 	var awaited, others []*genpinv1.ReplicaRoute
 	isListed := map[string]bool{s.node.Name: true}
 	routes := slices.Clone(s.directive.Load().Peers)
-	for _, spec := range s.node.Config.ListReplicas(s.node.Spec.Store, int(s.Identity.Shard)) {
+	for _, spec := range s.node.Config.ListReplicas(s.node.Spec.Store, int(s.ID.GetAncestor(0).Index)) {
 		routes = append(routes, &genpinv1.ReplicaRoute{Node: spec.Name, Address: spec.Address, Site: spec.Site})
 	}
 	for _, route := range routes {

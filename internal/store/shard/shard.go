@@ -18,6 +18,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/storekit"
@@ -33,6 +34,10 @@ type Environment struct {
 	FollowOutbox func(ctx context.Context, s *Shard) error
 	// HandleChange is called after the shard's phase has changed or its data was replaced.
 	HandleChange func()
+	// FindAncestor returns the shard that the host is dividing to get id, or nil.
+	FindAncestor func(id cluster.ShardID) *Shard
+	// HandleSplitCount is called with the store's split count in the backup location.
+	HandleSplitCount func(splitCount uint32)
 	// RestorePermits bounds the restores in progress.
 	RestorePermits *semaphore.Weighted
 	// Restores counts by source, and Backups by result.
@@ -52,6 +57,7 @@ func (v *View) GetLineage() lineage.Lineage { return v.Control.GetLineage() }
 // Shard is safe for concurrent use, except for the methods that belong to the writer.
 type Shard struct {
 	Identity *genpinv1.ShardIdentity
+	ID       cluster.ShardID
 	Backend  storekit.Backend
 
 	environment *Environment
@@ -73,6 +79,7 @@ type Shard struct {
 	restoredBytes        atomic.Uint64
 	transferCount        atomic.Int32
 	snapshotCount        atomic.Int32
+	isKnownEmpty         atomic.Bool
 
 	// endLifetime belongs to the writer.
 	endLifetime context.CancelFunc
@@ -86,10 +93,11 @@ type Shard struct {
 func New(environment *Environment, identity *genpinv1.ShardIdentity, backend storekit.Backend) *Shard {
 	s := &Shard{
 		Identity:       identity,
+		ID:             cluster.GetShardID(identity),
 		Backend:        backend,
 		environment:    environment,
 		node:           environment.Node,
-		logger:         environment.Node.Logger.With("shard", identity.Shard),
+		logger:         environment.Node.Logger.With("shard", cluster.GetShardID(identity)),
 		endLifetime:    func() {},
 		backupSchedule: newBackupSchedule(identity),
 	}
@@ -105,6 +113,7 @@ func (s *Shard) GetView() *View { return s.view.Load() }
 // setView makes state readable, once the gateways that would misread it are disconnected.
 func (s *Shard) setView(lifetime context.Context, state *genpinv1.ReplicaState) {
 	s.node.RaiseFormatVersion(state.Control.GetFormatVersion())
+	s.isKnownEmpty.Store(state.Generation == 0)
 	s.view.Store(&View{ReplicaState: state, Lifetime: lifetime})
 }
 
