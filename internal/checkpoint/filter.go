@@ -16,8 +16,14 @@ func GetRelative(shard *genpinv1.ShardIdentity, id cluster.ShardID) *genpinv1.Sh
 }
 
 // IsCommonRow reports whether a split gives a row or a mutation of store to both halves, whatever its key hashes to.
-func IsCommonRow(store genpinv1.Store, key, _ []byte) bool {
-	return store == genpinv1.Store_STORE_DOCUMENT && storewire.IsIndexKey(key)
+func IsCommonRow(store genpinv1.Store, key, subkey []byte) bool {
+	switch store {
+	case genpinv1.Store_STORE_DOCUMENT:
+		return storewire.IsIndexKey(key)
+	case genpinv1.Store_STORE_GRAPH:
+		return storewire.IsErasure(subkey)
+	}
+	return false
 }
 
 // containsShard reports whether the data of found, which may be nil, has every key of shard.
