@@ -90,6 +90,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The outbox cannot archive its log, so the log grows and a restore would lose it"}
+      - alert: GenpinErasureLate
+        # Without a fault, the age stays below 3/4 of the deadline.
+        expr: max(genpin_outbox_erasure_age_seconds / genpin_outbox_erasure_deadline_seconds) > 0.8
+        labels: {severity: critical}
+        annotations: {summary: "Deleted values have been kept for {{ $value | humanizePercentage }} of erasure_deadline; `genpin status` names what holds them"}
       - alert: GenpinAppendsRefused
         expr: genpin_outbox_refusing_appends == 1
         labels: {severity: critical}

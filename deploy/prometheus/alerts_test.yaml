@@ -155,6 +155,19 @@ tests:
           - exp_labels: {severity: warning, store: graph}
             exp_annotations: {summary: "The graph store has 3 invalid items; `genpin invalid` lists their rows"}
       - {eval_time: 4m, alertname: GenpinInvalidItems}
+  # The alert precedes the deadline, and ends with the round.
+  - interval: 1m
+    input_series:
+      - {series: 'genpin_outbox_erasure_age_seconds{instance="outbox-0"}', values: 750 850 200}
+      - {series: 'genpin_outbox_erasure_deadline_seconds{instance="outbox-0"}', values: 1000x2}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: GenpinErasureLate}
+      - eval_time: 1m
+        alertname: GenpinErasureLate
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Deleted values have been kept for 85% of erasure_deadline; `genpin status` names what holds them"}
+      - {eval_time: 2m, alertname: GenpinErasureLate}
   # The gateway of a site that is cut off has no say.
   - interval: 1m
     input_series:

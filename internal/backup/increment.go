@@ -81,7 +81,8 @@ func (r *Repository) SelectParent(ctx context.Context, backups []Backup) (Backup
 	}
 	parent := backups[RetainedCount-1]
 	keys := parent.listObjects()
-	if len(keys) > maxIncrementCount || isNeededBy(keys[len(keys)-1], backups[:1]) {
+	isUnerased := r.parseErasedGeneration(parent.name) < r.erasedGeneration
+	if isUnerased || len(keys) > maxIncrementCount || isNeededBy(keys[len(keys)-1], backups[:1]) {
 		return Backup{}, nil
 	}
 	var incrementBytes, fullBytes int64

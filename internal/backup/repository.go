@@ -60,6 +60,8 @@ func DropSkipped(backups []Backup, path lineage.Lineage) []Backup {
 type Repository struct {
 	*location
 	shard *genpinv1.ShardIdentity
+	// erasedGeneration is the argument of SetErasedGeneration.
+	erasedGeneration uint64
 }
 
 // GetBackups returns the backups of a shard of the cluster of h. They share the bucket of h.
@@ -131,6 +133,7 @@ func (r *Repository) WriteIncrement(
 	ctx context.Context, generation uint64, parent, previous Backup, write func(io.Writer) error, onProgress func(),
 ) error {
 	backup := Backup{Generation: generation, name: fmt.Sprintf("%s%020d-%016x", r.prefix, generation, rand.Uint64())}
+	backup.name += formatErasedGeneration(r.erasedGeneration)
 	if parent.name != "" {
 		backup.name += parentSeparator + strings.TrimPrefix(getID(parent.name), r.prefix)
 	}

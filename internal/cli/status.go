@@ -70,6 +70,7 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 			fmt.Fprintf(writer, "appends refused\t%s\n", outbox.ArchiveError)
 		}
 	}
+	writeErasure(writer, status.Erasure)
 	writeInvalidItemCounts(writer, leader)
 	writeAwaitedMembers(writer, status)
 	var unreachableRows []string
@@ -83,6 +84,7 @@ func writeStatus(writer io.Writer, status *genpinv1.ClusterStatus) {
 	writeTable(writer, "HOST\tSTORE\tSHARDS\tSIZE\tOPERATIONS/S", formatHosts(leader.GetHosts()))
 	writeTable(writer, "MOVE IN STORE\tSHARD\tHOST\tSTATE", formatMoves(leader.GetMoves()))
 	writeTable(writer, "STORE\tSHARD\tREPLICA\tSTATE\tDURABLE\tLAG\tLIVE\tHISTORY\tBACKUP", formatReplicas(leader.GetReplicas(), headGeneration))
+	writeTable(writer, erasureTableHeader, formatErasureHolders(status.Erasure))
 	writeTable(writer, indexTableHeader, formatIndexes(status.Indexes))
 	writeTable(writer, "SOURCE\tLAG\tMAX LAG\tSTATE\tWRITES\tLAST STATUS", formatSources(leader.GetSources()))
 	writeTable(writer, "STREAM\tPARTITION\tEPOCH\tNEXT SEQUENCE\tLAST PROGRESS\tSTATE", formatStreams(status.OutboxNodes))

@@ -72,6 +72,9 @@ type Config struct {
 	GrantWindow time.Duration `yaml:"grant_window"`
 	Margin      time.Duration `yaml:"margin"`
 
+	// ErasureDeadline is 0 for the default. Code reads GetErasureDeadline.
+	ErasureDeadline time.Duration `yaml:"erasure_deadline,omitempty"`
+
 	// DocumentCacheSize bounds the document bodies that each gateway keeps.
 	DocumentCacheSize ByteSize `yaml:"document_cache_size"`
 

@@ -103,6 +103,7 @@ func (c *Config) validate() error {
 		checkPositive("checkpoint.log_size", c.Checkpoint.LogSize),
 		checkPositive("outbox.cut_interval", c.Outbox.CutInterval),
 		checkPositive("outbox.backfill_events_per_second", c.Outbox.BackfillEventsPerSecond),
+		c.validateErasureDeadline(),
 		c.validateGroups(),
 		c.validateNodes(),
 		c.validateSites(),

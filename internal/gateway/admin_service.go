@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -11,13 +10,12 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/clusterstatus"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
-	statusTimeout = time.Second
 	// A forwarded call gets outboxAttemptTimeout on each node, and outboxTimeout in all, which outlasts an election.
 	outboxAttemptTimeout = 3 * time.Second
 	outboxTimeout        = 15 * time.Second
@@ -66,45 +64,9 @@ func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService
 	}
 }
 
-func (s *adminService) GetStatus(callerContext context.Context, request *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
-	ctx, cancel := context.WithTimeout(callerContext, s.node.Timing.Extend(statusTimeout, 4))
-	defer cancel()
-	config := s.node.Config
-	nodes := append(s.node.GetMembers().ListOutboxMembers(), s.node.GetMembers().Coordinators.ListMembers()...)
-	answers, errs := make([]any, len(nodes)), make([]error, len(nodes))
-	var calls sync.WaitGroup
-	for i, spec := range nodes {
-		calls.Go(func() { answers[i], errs[i] = s.getNodeStatus(ctx, spec, request) })
-	}
-	calls.Wait()
-	status := &genpinv1.ClusterStatus{ClusterId: config.ClusterID, UnreachableNodes: map[string]string{}}
-	for i, spec := range nodes {
-		switch {
-		case errs[i] != nil:
-			status.UnreachableNodes[spec.Name] = apierror.FromError(errs[i]).Error()
-		case s.isOutboxNode(spec):
-			status.OutboxNodes = append(status.OutboxNodes, answers[i].(*genpinv1.OutboxStatus))
-		default:
-			status.Coordinators = append(status.Coordinators, answers[i].(*genpinv1.CoordinatorStatus))
-		}
-	}
+func (s *adminService) GetStatus(ctx context.Context, request *genpinv1.GetStatusRequest) (*genpinv1.ClusterStatus, error) {
+	status := clusterstatus.Fetch(ctx, s.node, request, nil)
 	status.Redundancy = listRedundancy(s.node.GetMembers(), status)
-	status.Indexes = s.listIndexes(callerContext, status)
+	status.Indexes = s.listIndexes(ctx, status)
 	return status, nil
-}
-
-func (s *adminService) isOutboxNode(member membership.Member) bool {
-	return s.node.GetMembers().Coordinators.FindByName(member.Name).ID == 0
-}
-
-// getNodeStatus returns an OutboxStatus or a CoordinatorStatus.
-func (s *adminService) getNodeStatus(ctx context.Context, spec membership.Member, request *genpinv1.GetStatusRequest) (any, error) {
-	connection, err := s.node.DialNode(spec.Name, spec.Address)
-	if err != nil {
-		return nil, err
-	}
-	if s.isOutboxNode(spec) {
-		return genpinv1.NewOutboxServiceClient(connection).GetOutboxStatus(ctx, &genpinv1.GetOutboxStatusRequest{OmitSourceCheckpoints: request.OmitSourceCheckpoints})
-	}
-	return genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
 }

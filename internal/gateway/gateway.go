@@ -153,6 +153,10 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 		unsent.run(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		documents.RunExpiry(ctx, n.Config.GetErasureDeadline())
+		return nil
+	})
 	group.Go(func() error { return n.Serve(ctx) })
 	return group.Wait()
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/health/grpc_health_v1"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/clusterstatus"
 	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wait"
@@ -41,7 +42,7 @@ func (s siteStatusService) GetStatus(ctx context.Context, request *genpinv1.GetS
 
 // checkGateways returns siteEvidence.gatewaySites.
 func (s siteStatusService) checkGateways(ctx context.Context) map[string]bool {
-	ctx, cancel := context.WithTimeout(ctx, s.node.Timing.Extend(statusTimeout, 4))
+	ctx, cancel := context.WithTimeout(ctx, s.node.Timing.Extend(clusterstatus.Timeout, 4))
 	defer cancel()
 	var mutex sync.Mutex
 	var calls sync.WaitGroup

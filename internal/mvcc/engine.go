@@ -101,6 +101,11 @@ type Engine interface {
 	// versions removed. A floor below an earlier one means the earlier one.
 	Collect(floor uint64, versionLimit int) (more bool, err error)
 
+	// GetCollectedGeneration returns a generation such that no later export has a
+	// version that was superseded or deleted at or below it. A DiskEngine returns 0,
+	// and has GetErasedGeneration instead. It is safe for concurrent use.
+	GetCollectedGeneration() uint64
+
 	// Import adds one chunk of an export, from any kind of engine, to a new
 	// engine. Chunks must arrive whole and in order, followed by FinishImport,
 	// before any other call. After an error the engine can only be closed.

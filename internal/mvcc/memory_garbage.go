@@ -97,8 +97,12 @@ func (e *memoryEngine) Collect(requestedFloor uint64, versionLimit int) (bool, e
 			queue = &e.garbage
 			item, size = queue.peek(floor)
 		}
-		if size == 0 || visitCount >= max(versionLimit, 1) {
-			return size != 0, nil
+		if size == 0 {
+			e.collectedGeneration.Store(tombstoneFloor)
+			return false, nil
+		}
+		if visitCount >= max(versionLimit, 1) {
+			return true, nil
 		}
 		e.collectItem(item, tombstoneFloor)
 		queue.pop(item, size)

@@ -16,6 +16,8 @@ type retention struct {
 	// floor rises before anything is removed, so a reader that finds it at or
 	// below its generation after reading has seen every version it needs.
 	floor atomic.Uint64
+	// collectedGeneration is set by the memory engine only.
+	collectedGeneration atomic.Uint64
 
 	// exportMutex orders the start of an export against a rise of floor.
 	exportMutex  sync.Mutex
@@ -36,6 +38,9 @@ func (r *retention) getOpenBackfill() *backfillInterval {
 	}
 	return nil
 }
+
+// GetCollectedGeneration implements Engine.
+func (r *retention) GetCollectedGeneration() uint64 { return r.collectedGeneration.Load() }
 
 // BeginBackfill implements Engine.
 func (r *retention) BeginBackfill(generation uint64) error {

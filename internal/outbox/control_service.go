@@ -34,6 +34,7 @@ type controlService struct {
 	sets      *setMonitor
 	archive   *archive.Archive
 	archiver  *archiver.Archiver
+	erasure   *erasureHolder
 	// formatRaiser is nil outside set 0.
 	formatRaiser *upgrade.Raiser
 }
@@ -96,6 +97,8 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 	head := s.groups.cuts.GetHead()
 	status := &genpinv1.OutboxStatus{Node: s.node.Name, HeadGeneration: head.GetGeneration(), TrimmedGeneration: s.archive.GetTrimGeneration(head.Cut), OpenGeneration: head.GetOpenGeneration()}
 	status.FormatVersion = head.GetFormatVersion()
+	status.ErasureSchedule = head.GetErasure()
+	status.ErasureBlocker = s.erasure.getBlocker(head)
 	status.UpgradeBlockers = s.formatRaiser.GetBlockers()
 	status.DiskError = s.disk.describeFailure()
 	if err := s.archiver.CheckLocation(); err != nil {

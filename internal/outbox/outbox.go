@@ -146,6 +146,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	control := &controlService{
 		node: env.node, tokens: env.tokens,
 		groups: groups, backfills: backfills, disk: disk, sets: sets, archive: setArchive, archiver: archiver,
+		erasure: newErasureHolder(maintenance, health.feed),
 	}
 	genpinv1.RegisterOutboxServiceServer(n.GRPC, control)
 	genpinv1.RegisterIndexLogServiceServer(n.GRPC, newIndexLogService(appends.appendService))
@@ -162,13 +163,14 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		n.Serve, health.feed.Run, health.confirmPeriodically, health.sendHeartbeats,
 		func(ctx context.Context) error { return maintenance.discardPinningTransactions(ctx, disk) },
 		disk.run, sets.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,
-		archiver.WriteSegments, archiver.RemoveSegments, groups.monitorLogs,
+		archiver.WriteSegments, archiver.RemoveSegments, groups.monitorLogs, control.erasure.run,
 	}
 	for _, member := range groups.livePartitions {
 		tasks = append(tasks, member.commitEpochMarkers)
 	}
 	if groups.sequencer != nil {
 		tasks = append(tasks, groups.sequencer.run, groups.monitorLinks, groups.epochClaimer.run)
+		tasks = append(tasks, newErasureScheduler(groups.sequencer, control).run)
 		control.formatRaiser = newFormatRaiser(groups.sequencer)
 		tasks = append(tasks, control.formatRaiser.Run)
 		for _, store := range []genpinv1.Store{genpinv1.Store_STORE_FEATURE, genpinv1.Store_STORE_GRAPH} {

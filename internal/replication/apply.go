@@ -64,6 +64,7 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) error {
 	if err != nil {
 		return err
 	}
+	entries, endsWithBoundary := a.incarnation.disk.cutAtBoundary(entries)
 	results := make([]any, len(entries))
 	for i, entry := range entries {
 		if data := getApplicationData(entry); len(data) > 0 {
@@ -76,7 +77,8 @@ func (a *applier) applyEntries(entries []*raftpb.Entry) error {
 	a.entriesSinceSnapshot += len(entries)
 	a.bytesSinceSnapshot += sumEntryBytes(entries)
 	isDue := a.entriesSinceSnapshot >= a.config.SnapshotEntries || a.bytesSinceSnapshot >= a.config.SnapshotBytes
-	if !isDue || a.bytesSinceSnapshot < snapshotAmortization*a.lastSnapshotBytes {
+	isAmortized := a.bytesSinceSnapshot >= snapshotAmortization*a.lastSnapshotBytes
+	if needsSnapshot := endsWithBoundary || (isDue && isAmortized); !needsSnapshot {
 		return nil
 	}
 	data, err := a.config.StateMachine.Snapshot()

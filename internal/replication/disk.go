@@ -93,6 +93,8 @@ type diskConfig struct {
 type disk struct {
 	diskConfig
 	log *wal.Log
+	// boundaries is nil if the group has none.
+	boundaries BoundaryRecognizer
 	// isDamaged is true if a quarantined directory existed at openDisk.
 	isDamaged bool
 	// damagedTerm is a lower bound of the quarantined log's term.
@@ -257,7 +259,7 @@ func (d *disk) indexEntry(position wal.Position, r record) {
 	}
 	d.terms.appendEntry(r.id)
 	size := uint64(recordPrefixBytes + len(r.data))
-	if !d.isExtentOpen || d.extents[len(d.extents)-1].bytes+size > extentBytes {
+	if !d.isExtentOpen || position.IsSegmentStart() || d.extents[len(d.extents)-1].bytes+size > extentBytes {
 		d.extents, d.isExtentOpen = append(d.extents, extent{firstIndex: r.id.index, firstPosition: position}), true
 	}
 	last := &d.extents[len(d.extents)-1]
@@ -332,6 +334,11 @@ func (d *disk) writeRecords(records []record) (err error) {
 	positions := make([]wal.Position, len(records))
 	prefix := make([]byte, recordPrefixBytes)
 	for i, r := range records {
+		if d.beginsSegment(r) {
+			if err := d.log.BeginSegment(); err != nil {
+				return err
+			}
+		}
 		prefix[0] = byte(r.kind)
 		binary.LittleEndian.PutUint64(prefix[1:], r.id.term)
 		binary.LittleEndian.PutUint64(prefix[9:], r.id.index)

@@ -135,6 +135,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	}
 	// Everything that was acknowledged is already synced, so an error from Close loses nothing.
 	defer d.log.Close()
+	d.boundaries, _ = g.config.StateMachine.(BoundaryRecognizer)
 	g.clearStorageFailure()
 	wait.Notify(g.wakeRemover)
 	ctx, fail := context.WithCancelCause(ctx)

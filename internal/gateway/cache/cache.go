@@ -61,6 +61,8 @@ type Cache struct {
 	// segments[0] has the number firstSegment.
 	segments     []cacheSegment
 	firstSegment uint32
+	// The first expiredCount segments get no further bodies, and are dropped by RunExpiry.
+	expiredCount int
 	// deadBytes is the part of size that no location refers to.
 	deadBytes int
 	bodyCollector
@@ -171,7 +173,7 @@ func (c *Cache) AddBody(id []byte, generation uint64, stored []byte) []byte {
 func (c *Cache) appendBody(version documentVersion, content []byte) []byte {
 	c.removeLocation(version.getKey())
 	size := len(c.header) + len(content)
-	if count := len(c.segments); count == 0 || len(c.segments[count-1].data)+size > cap(c.segments[count-1].data) {
+	if count := len(c.segments); count == c.expiredCount || len(c.segments[count-1].data)+size > cap(c.segments[count-1].data) {
 		capacity := max(size, min(segmentBytes, c.budget/minSegmentCount))
 		c.segments = append(c.segments, cacheSegment{data: make([]byte, 0, capacity)})
 		c.size += capacity
@@ -197,6 +199,7 @@ func (c *Cache) dropOldestSegment() {
 	}
 	c.size -= cap(oldest.data) + len(oldest.versions)*cacheEntryOverheadBytes
 	c.deadBytes -= oldest.deadBytes
+	c.expiredCount = max(c.expiredCount-1, 0)
 	c.segments[0] = cacheSegment{}
 	c.segments, c.firstSegment = c.segments[1:], c.firstSegment+1
 }

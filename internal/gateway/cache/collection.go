@@ -48,7 +48,7 @@ func (c *Cache) CollectBodies(floor uint64) {
 		c.removeLocation(c.superseded[0].key)
 		c.superseded = c.superseded[1:]
 	}
-	if len(c.segments) < minSegmentCount || c.deadBytes <= c.size/maxDeadShareDivisor {
+	if c.expiredCount > 0 || len(c.segments) < minSegmentCount || c.deadBytes <= c.size/maxDeadShareDivisor {
 		return
 	}
 	number, oldest := c.firstSegment, c.segments[0]

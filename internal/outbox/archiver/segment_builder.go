@@ -31,7 +31,12 @@ func (b *segmentBuilder) prepareSegment(
 	b.streams = archive.ComputeFinalStreams(segment)
 	b.streamsGeneration = archive.GetLastCut(segment).Generation
 	segment.Lineage = b.config.Cuts.GetLineage().Truncate(b.streamsGeneration)
-	if !b.tableSchedule.RecordSegment(segment, segments, b.config.Archive.GetBackupGeneration()) {
+	backupGeneration := b.config.Archive.GetBackupGeneration()
+	// The earlier segments must not be needed for their stream table once the backups have passed a round.
+	if segment.Generations[0].Cut.BeginsErasureRound() {
+		backupGeneration = b.streamsGeneration
+	}
+	if !b.tableSchedule.RecordSegment(segment, segments, backupGeneration) {
 		segment.Partitions = nil
 	}
 	return archive.EncodeSegment(segment)
@@ -92,6 +97,10 @@ func (b *segmentBuilder) buildSegment(
 			return nil, err
 		}
 		for _, generation := range generations {
+			// A round of erasure removes the segments before its generation.
+			if generation.Cut.BeginsErasureRound() && through != after {
+				return segment, nil
+			}
 			// The changes count towards maxBytes: each has its stream's source checkpoint, which can far exceed the
 			// events.
 			for _, reader := range readers {

@@ -78,6 +78,9 @@ type State struct {
 	// Streams must not be modified by callers.
 	Streams         map[string]*Stream
 	maxExpiredEpoch uint64
+	// ErasureGeneration is that of the newest round of erasure with a boundary in the log, and ErasureOffset its first.
+	ErasureGeneration, ErasureOffset uint64
+
 	supersededOpens supersededOpens
 	// positions is ascending, and its last element is the newest data entry.
 	positions []Position
@@ -127,6 +130,10 @@ func (s *State) Apply(offset uint64, header *outboxpb.EntryHeader, now time.Time
 	}
 	if header.Stream != nil {
 		s.applyRecord(offset, header, now)
+	}
+	if header.ErasureGeneration > s.ErasureGeneration {
+		s.ErasureGeneration = header.ErasureGeneration
+		s.ErasureOffset = offset
 	}
 	if header.Restored != nil {
 		s.applyRestoredStreams(offset, header.Restored, now)
@@ -281,7 +288,7 @@ func DecodePositions(messages []*outboxpb.LogPosition) []Position {
 func (s *State) EncodeSnapshot() ([]byte, error) {
 	snapshot := outboxpb.PartitionSnapshot{
 		HistoryId: s.HistoryID, MaxExpiredEpoch: s.maxExpiredEpoch, Positions: EncodePositions(s.positions), StagedCommits: s.stagedCommits,
-		SupersededOpens: s.supersededOpens,
+		SupersededOpens: s.supersededOpens, ErasureGeneration: s.ErasureGeneration, ErasureOffset: s.ErasureOffset,
 	}
 	// A list for each position could exceed the size limit of a snapshot. DecodeSnapshot derives the last one.
 	for _, position := range snapshot.Positions {
@@ -311,6 +318,8 @@ func DecodeSnapshot(data []byte, now time.Time) (*State, error) {
 	state := NewState()
 	state.HistoryID, state.maxExpiredEpoch = snapshot.HistoryId, snapshot.MaxExpiredEpoch
 	state.stagedCommits = snapshot.StagedCommits
+	state.ErasureGeneration = snapshot.ErasureGeneration
+	state.ErasureOffset = snapshot.ErasureOffset
 	state.supersededOpens = snapshot.SupersededOpens
 	if len(snapshot.Positions) > 0 {
 		state.positions = DecodePositions(snapshot.Positions)

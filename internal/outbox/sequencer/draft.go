@@ -87,6 +87,7 @@ func GetControlChange(cut *outboxpb.Cut, store genpinv1.Store) *genpinv1.StoreCo
 		return nil
 	}
 	control := &genpinv1.StoreControl{Schema: cut.Schema, Lineage: cut.Lineage, OpenGeneration: cut.OpenGeneration, FormatVersion: cut.FormatVersion}
+	control.ErasureGeneration = cut.Erasure.GetRoundGeneration()
 	if backfill := FindBackfill(cut, store); IsOpen(backfill) {
 		control.BackfillGeneration = backfill.BeginGeneration
 	}
@@ -112,7 +113,7 @@ func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema, currentLineage
 		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
 		Sources: head.Sources, Span: head.Span, PartialEntry: head.PartialEntry,
 		DeliveredGeneration: head.DeliveredGeneration, RestoreGeneration: head.RestoreGeneration, PausedStores: head.PausedStores,
-		FormatVersion: head.FormatVersion,
+		FormatVersion: head.FormatVersion, Erasure: head.Erasure,
 	}}
 }
 
@@ -173,7 +174,8 @@ func (d *Draft) advancePartition(index int, position partition.Position) {
 	d.setSources(index, position)
 }
 
-// BulkEntry is a committed entry of the bulk partition: a chunk or an end record.
+// BulkEntry is a committed entry of the bulk partition: a chunk, an end record, or a boundary of erasure, which has
+// no Record.
 type BulkEntry struct {
 	Position partition.Position
 	Record   *outboxpb.StreamRecord
@@ -181,11 +183,18 @@ type BulkEntry struct {
 
 // CountBulkEvents returns the number of events in next, the first bulk entry that the draft lacks.
 func (d *Draft) CountBulkEvents(next BulkEntry) uint64 {
+	if next.Record == nil {
+		return 0
+	}
 	return next.Record.StagedEventCount - FindBackfill(d.Cut, partition.GetBulkStreamStore(next.Record.Name)).GetAdmittedEventCount()
 }
 
 // AddBulkEntry admits next, the first bulk entry that the draft lacks.
 func (d *Draft) AddBulkEntry(next BulkEntry) error {
+	if next.Record == nil {
+		d.advancePartition(len(d.Cut.Offsets)-1, next.Position)
+		return nil
+	}
 	store := partition.GetBulkStreamStore(next.Record.Name)
 	current := FindBackfill(d.Cut, store)
 	if current == nil || current.BeginGeneration != next.Record.Epoch || current.EndGeneration != 0 {

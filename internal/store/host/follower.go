@@ -257,6 +257,9 @@ func (f *follower) runStep(ctx context.Context) (hasMoreWork bool, err error) {
 		}
 		hasGarbage := collected.hasGarbage
 		hasMoreWork = hasMoreWork || hasGarbage
+		if !hasGarbage {
+			m.RecordCollection()
+		}
 		switch {
 		case !isPaused && f.delayed != nil:
 			m.SetPhase(genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL)

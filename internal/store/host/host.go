@@ -12,6 +12,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 
@@ -72,6 +73,8 @@ type Host struct {
 	supersededBudget uint64
 	// configuredShards are those of the cluster file at the start.
 	configuredShards []uint32
+	// erasureDelayFraction is random, so that the replicas of a shard do not rewrite their files at the same time.
+	erasureDelayFraction float64
 
 	metrics     *metrics
 	reporter    *reporter
@@ -114,6 +117,7 @@ func newHost(n *node.Node, storage Storage) *Host {
 	}
 	h.shards.Store(newShardTable(settings.ShardCount, 0, nil))
 	h.splitObstacle.Store(new(string))
+	h.erasureDelayFraction = rand.Float64()
 	h.metrics = registerMetrics(h)
 	h.reporter = newReporter(h)
 	h.ticker = &ticker{handleTick: h.handleTick}
@@ -231,6 +235,7 @@ func (h *Host) handleTick() {
 	defer h.changeMutex.Unlock()
 	for _, held := range h.shards.Load().held {
 		current := held.GetView()
+		held.UpdateErasure(h.erasureDelayFraction)
 		held.health.observeTick(current.Generation, held.GetDirective(current.HistoryId).GetHeadGeneration())
 	}
 	h.updateHealthLocked()

@@ -70,6 +70,9 @@ func (d *Disk) RunCheckpointer(ctx context.Context) {
 		if err := d.trimLog(); err != nil {
 			d.options.Logger.Warn("cannot trim the commit log", "error", err)
 		}
+		if err := d.advanceErasure(); err != nil {
+			d.options.Logger.Warn("cannot advance erasure", "error", err)
+		}
 		// One round at most, so that shards which are due again at once do not keep the disk busy.
 		for range d.listBackends() {
 			due := d.findDueBackend(jitter)
@@ -142,6 +145,9 @@ func (d *Disk) findDueBackend(jitter float64) *Backend {
 	isOld := time.Since(round.oldestCheckpoint.time) >= computeMaxAge(settings.Interval, round.duration, jitter)
 	space.requestedBytes = d.requestedBytes.Swap(0)
 	space.availableBytes = d.reclaimSpace(max(space.getRequiredBytes()+usage.logBytes, space.requestedBytes))
+	if d.isBeforeErasureBoundary(round.oldestCheckpoint) {
+		return round.oldest
+	}
 	if usage.logBytes == 0 {
 		d.admission.isRoundRequested.Store(false)
 		return nil

@@ -66,6 +66,7 @@ type Disk struct {
 	// The checkpointer sets reservedBytes and clears requestedBytes. See Backend.RequestSpace.
 	reservedBytes, requestedBytes atomic.Int64
 	admission                     admission
+	erasure                       diskErasure
 	// replayCost grows with each record that is committed or replayed. See maxReplayCost.
 	replayCost atomic.Int64
 	// flushPermits has an element for each flush that runs without being urgent.
@@ -87,6 +88,7 @@ func Open(options Options) (*Disk, error) {
 
 		flushPermits: newFlushPermits(),
 	}
+	d.loadErasedGeneration()
 	if err := d.migrateFormat1(); err != nil {
 		return nil, fmt.Errorf("migrate %s from format 1: %w", options.Directory, err)
 	}
@@ -150,7 +152,7 @@ func (d *Disk) RemoveBackend(b *Backend) error {
 	if err := d.options.FS.RemoveAll(b.files.directory); err != nil {
 		return err
 	}
-	return wal.SyncDirectory(d.options.FS, d.options.Directory)
+	return cmp.Or(wal.SyncDirectory(d.options.FS, d.options.Directory), d.emptyLog())
 }
 
 func (d *Disk) listBackends() []*Backend {
@@ -165,7 +167,9 @@ func (d *Disk) listBackends() []*Backend {
 func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxGoroutineCount int, results []error) {
 	records := make([][]byte, len(backends))
 	totalBytes := 0
+	var writeErr error
 	for index, b := range backends {
+		writeErr = cmp.Or(writeErr, d.admitOlderData(batches[index].AfterGeneration))
 		records[index] = b.beginCommit(batches[index])
 		totalBytes += len(records[index])
 	}
@@ -194,7 +198,9 @@ func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxG
 			unassignedBytes = 0
 		}
 	}
-	writeErr := d.log.writeRecords(records)
+	if writeErr == nil {
+		writeErr = d.log.writeRecords(records)
+	}
 	if writeErr == nil {
 		applyRange(unassignedStart, len(backends))
 	}

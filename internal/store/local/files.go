@@ -90,6 +90,15 @@ func (f checkpointFiles) removeOld() (newest wal.Position, exists bool, err erro
 	return newest, true, nil
 }
 
+func countCheckpoints(names []string) (count int) {
+	for _, name := range names {
+		if strings.HasPrefix(name, checkpointPrefix) {
+			count++
+		}
+	}
+	return count
+}
+
 // removeAll removes the newest checkpoint last, so that a crash never uncovers an older one.
 func (f checkpointFiles) removeAll() error {
 	newest, exists, err := f.removeOld()

@@ -47,6 +47,7 @@ type flushSchedule struct {
 	// replayCost is the Disk's when the last flush began, less a random amount that keeps the shards from coinciding.
 	replayCost int64
 	checkedAt  time.Time
+	startCount int
 }
 
 // runningFlush is a flush and the checkpoint that follows it, on their own goroutine.
@@ -123,7 +124,10 @@ func (b *Backend) needsIdleFlush() bool {
 	info := b.getCheckpoint()
 	isWanted := d.admission.isRoundRequested.Load() || time.Since(info.time) >= d.options.Checkpoint.Interval
 	hasLog := d.log.getEnd().position > info.mark.position
-	return !info.isManifest || (isWanted && hasLog) || data.diskEngine.CanFreeSpace()
+	// The engine knows how far it has erased only after a flush.
+	isErasureUnknown := d.erasure.requestedGeneration.Load() > d.erasure.erasedGeneration.Load() && data.flushes.startCount == 0
+	isErasureDue := isErasureUnknown || d.isBeforeErasureBoundary(info)
+	return !info.isManifest || (isWanted && hasLog) || isErasureDue || data.diskEngine.CanFreeSpace()
 }
 
 func (b *Backend) startFlush() {
@@ -133,6 +137,7 @@ func (b *Backend) startFlush() {
 		cancel: cancel, urgent: make(chan struct{}), lacksSpace: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	b.data.flushes.running = running
+	b.data.flushes.startCount++
 	jitter := int64(maxJitter * rand.Float64() * float64(min(maxReplayCost, int64(d.options.Checkpoint.LogSize))))
 	b.data.flushes.replayCost = d.replayCost.Load() - jitter
 	flush, state, mark := b.data.diskEngine.Freeze(), b.state, d.log.getEnd()

@@ -28,6 +28,11 @@ func (b *Backend) restoreData(ctx context.Context, state *genpinv1.ReplicaState,
 	if err := b.discardCheckpoint(); err != nil {
 		return err
 	}
+	if state.Generation > 0 {
+		if err := b.disk.admitOlderData(state.GetTombstoneFloor()); err != nil {
+			return err
+		}
+	}
 	// The new checkpoint may need the space of the discarded one's log.
 	if err := b.disk.trimLog(); err != nil {
 		return err

@@ -83,6 +83,7 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 	if !schedule.wasWriter {
 		// Only the writer would notice that the backups are lost.
 		s.backupGeneration.Store(0)
+		s.erasure.backupsGeneration.Store(0)
 		s.backupFailureCount.Store(0)
 		schedule.inheritedTime = time.Time{}
 		if s.GetDirective(current.HistoryId) != nil && current.Generation > 0 {
@@ -92,11 +93,12 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 	}
 	interval := computeBackupInterval(hostBytes, s.node.Config.Checkpoint.Interval)
 	// A shard that has not changed is due too, because only a listing shows whether its backups still exist.
-	isDue := schedule.isDue(interval)
+	isDue := schedule.isDue(interval) || s.isErasureBackupDue(current)
 	// A new writer first reports the backups that exist.
-	if !isDue && wasWriter {
+	if !isDue && wasWriter && !s.needsErasureListing() {
 		return
 	}
+	s.erasure.listedGeneration = s.erasure.dueGeneration.Load()
 	if isDue {
 		schedule.attemptedAt, schedule.inheritedTime = time.Now(), time.Time{}
 		schedule.jitter = 1 - maxBackupJitter*rand.Float64()
@@ -176,6 +178,9 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	s.rememberChanges(backups, current.Generation)
+	if err := s.checkBackupErasure(current.Lifetime, repository); err != nil {
+		return err
+	}
 	if !isDue {
 		age, err := s.estimateBackupAge(current, history, backups)
 		s.backupSchedule.inheritedTime = time.Now().Add(-age)
@@ -196,6 +201,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 		return err
 	}
 	startedAt := time.Now()
+	repository.SetErasedGeneration(s.getErasedGeneration(current))
 	snapshot, parent, err := s.openBackupSnapshot(current, repository, backups)
 	if err != nil {
 		return err
@@ -220,7 +226,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	if err := repository.AbortOldUploads(snapshot.ctx, backups); err != nil {
 		s.logger.Warn("cannot remove abandoned uploads", "error", err)
 	}
-	return nil
+	return s.checkBackupErasure(snapshot.ctx, repository)
 }
 
 // estimateBackupAge returns for how long the cluster has changed since the first of backups, or since its start if backups is empty.

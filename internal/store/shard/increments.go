@@ -24,6 +24,10 @@ func (s *Shard) rememberChanges(backups []backup.Backup, generation uint64) bool
 	for _, retained := range backups[:min(len(backups), backup.RetainedCount)] {
 		generation = min(generation, retained.Generation)
 	}
+	// The keys of the deletions that a round erases must go, and its backups are full ones.
+	if generation != 0 {
+		generation = max(generation, s.erasure.dueGeneration.Load())
+	}
 	tracker, isTracker := s.Backend.(changeTracker)
 	return isTracker && tracker.RememberChanges(generation)
 }

@@ -79,6 +79,7 @@ type Shard struct {
 	restoredBytes        atomic.Uint64
 	transferCount        atomic.Int32
 	snapshotCount        atomic.Int32
+	erasure              shardErasure
 	isKnownEmpty         atomic.Bool
 
 	// endLifetime belongs to the writer.
@@ -129,6 +130,7 @@ func (s *Shard) startServing(ctx context.Context, state *genpinv1.ReplicaState) 
 func (s *Shard) stopServing() {
 	s.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
 	s.view.Store(&View{ReplicaState: &genpinv1.ReplicaState{}})
+	s.erasure.collectedGeneration.Store(0)
 	s.endLifetime()
 	s.environment.HandleChange()
 }
@@ -216,6 +218,8 @@ func (s *Shard) BuildReport() *genpinv1.ReplicaReport {
 		AppliedMutationCount:        s.appliedMutationCount.Load(),
 		QueryCount:                  s.queryCount.Load(),
 		RestoredBytes:               s.restoredBytes.Load(),
+		ErasedGeneration:            s.getErasedGeneration(current),
+		BackupsErasedGeneration:     s.erasure.backupsGeneration.Load(),
 		AwaitedOutboxSet:            s.awaitedOutboxSet.Load(),
 	}
 }

@@ -123,6 +123,16 @@ function renderOutbox({ outbox_nodes = [] }) {
   renderTable("backfills", ["Backfill", "Phase", "Events admitted"], backfillRows);
 }
 
+// The same share of the deadline fires the alert.
+const isErasureLate = (erasure) => parseFloat(erasure?.age) > 0.8 * parseFloat(erasure?.deadline);
+
+function renderErasure({ erasure }) {
+  const formatHours = (duration) => `${(parseFloat(duration) / 3600).toFixed(2)} h`;
+  const summary = erasure && `generation ${formatCount(erasure.erased_generation)}, age ${formatHours(erasure.age)} of ${formatHours(erasure.deadline)}`;
+  const holderRows = (erasure?.holders ?? []).map(({ name, cause }) => ({ isFailing: isErasureLate(erasure), cells: [name, cause] }));
+  renderTable("erasure", ["Complete through", summary], summary && !holderRows.length ? [{ cells: ["Waits for", "nothing"] }] : holderRows);
+}
+
 function formatWriteSet(writeSet) {
   if (!writeSet) return "all data";
   const { feature_groups = [], edge_types = [], nodes, documents } = writeSet;
@@ -148,6 +158,7 @@ function listProblems(status, leader) {
   for (const { stream, is_lagging } of leader?.sources ?? []) if (is_lagging) problems.push(`Reads of the data of stream ${stream} fail, unless they have max_staleness.`);
   for (const { disk_error } of status.outbox_nodes ?? []) if (disk_error) problems.push(`A disk is nearly full: ${disk_error}.`);
   for (const { archive_error } of status.outbox_nodes ?? []) if (archive_error) problems.push(`Appends are refused: ${archive_error}.`);
+  if (isErasureLate(status.erasure)) problems.push("Erasure is near or past its deadline.");
   const unreachable = Object.keys(status.unreachable_nodes ?? {});
   if (unreachable.length) problems.push(`Unreachable: ${unreachable.join(", ")}.`);
   const degraded = (leader?.replicas ?? []).filter(describeReplica).map((r) => r.report.identity.node);
@@ -173,6 +184,7 @@ function renderStatus(status) {
   renderSources(leader);
   renderGroups(status);
   renderOutbox(status);
+  renderErasure(status);
 }
 
 async function pollStatus() {

@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// erasedSeparator follows the random part of a backup's id, and precedes a generation: the backup has nothing that was
+// deleted or replaced at or before that. An increment's generation is not above its parent's.
+const erasedSeparator = ".erased-"
+
+func formatErasedGeneration(generation uint64) string {
+	if generation == 0 {
+		return ""
+	}
+	return fmt.Sprint(erasedSeparator, generation)
+}
+
+// parseErasedGeneration returns the generation in the key of any object of a backup, or 0.
+func (r *Repository) parseErasedGeneration(key string) (generation uint64) {
+	_, digits, _ := strings.Cut(getID(strings.TrimPrefix(key, r.prefix)), erasedSeparator)
+	_, _ = fmt.Sscanf(digits, "%d", &generation) // It stays 0 without digits.
+	return generation
+}
+
+// SetErasedGeneration says that the backups which r writes from now on have nothing that was deleted or replaced at or
+// before generation. SelectParent then returns no backup that may have.
+func (r *Repository) SetErasedGeneration(generation uint64) { r.erasedGeneration = generation }
+
+// FindUnerasedGeneration returns the newest generation of an object, verified or not, that may have something that was
+// deleted or replaced at or before erasedGeneration, or 0. Two backups above the result remove all those objects.
+func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneration uint64) (newest uint64, _ error) {
+	keys, err := r.listKeys(ctx)
+	for _, key := range keys {
+		if generation, isValid := r.parseGeneration(key); isValid && r.parseErasedGeneration(key) < erasedGeneration {
+			newest = max(newest, generation)
+		}
+	}
+	return newest, err
+}
+
+// HasGenerationBefore reports whether a segment, or what a writer has left of one, has a generation below generation.
+func (r *SegmentRepository) HasGenerationBefore(ctx context.Context, generation uint64) (bool, error) {
+	keys, err := r.listKeys(ctx)
+	return slices.ContainsFunc(keys, func(key string) bool {
+		segment, _ := r.parseKey(key)
+		return segment.Through != 0 && segment.After+1 < generation
+	}), err
+}
