@@ -72,6 +72,9 @@ func (x *Index) BuildDefinition(ctx context.Context, encoded []byte) (*Approxima
 	if err == nil {
 		err = built.compact(ctx, nil)
 	}
+	if err == nil {
+		err = x.prepareRecordAttributes()
+	}
 	if err != nil {
 		built.Close()
 		return nil, translateCappedError(err)

@@ -5,33 +5,22 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"math/bits"
 	"slices"
-	"time"
 
 	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/vector/capped"
 )
 
-// approximateSearch is the state of one query of an ApproximateIndex. It implements capped.RowSelector.
+// approximateSearch is the state of one query of an ApproximateIndex. It implements capped.VisibilityTester.
 type approximateSearch struct {
 	*search
-	// matches has the segments of the pinned view in which a row matches the query's filters, by ascending serial number.
-	matches []segmentMatches
 
 	// The remaining fields are scratch memory.
-	filterScratch [limits.MaxPredicateDepth]bitmap
-	finalists     []capped.Finalist
-	ranked        []rankedRow
-}
-
-type segmentMatches struct {
-	serial uint32
-	source *segment
-	// rows has only those below rowCount.
-	rows     bitmap
-	rowCount uint32
+	recordMatches, segmentMatches bitmap
+	filterScratch                 [limits.MaxPredicateDepth]bitmap
+	finalists                     []capped.Finalist
+	ranked                        []rankedRow
 }
 
 type rankedRow struct {
@@ -48,13 +37,12 @@ func (x *Index) trySearchApproximately(s *search, pinned *view) (isDone bool) {
 	a := x.approximateSearches.Get().(*approximateSearch)
 	defer x.approximateSearches.Put(a)
 	a.search = s
-	query := capped.Query{Vector: request.Vector, K: request.K, Effort: request.Effort, Rows: a, IsFiltered: s.isFiltered()}
-	if query.IsFiltered {
-		query.MatchCount = a.evaluateFilters(pinned)
+	query := capped.Query{Vector: request.Vector, K: request.K, Effort: request.Effort, Visibility: a}
+	if s.isFiltered() {
+		query.Matches, query.MatchCount = a.findMatchingRecords(pinned)
 	}
 	var err error
 	a.finalists, err = request.Approximate.rows.Search(query, a.finalists[:0])
-	clear(a.matches)
 	if errors.Is(err, capped.ErrUnscalable) {
 		return false
 	}
@@ -118,64 +106,7 @@ func (a *approximateSearch) rankFinalists() {
 	}
 }
 
-// evaluateFilters sets a.matches, and returns the number of their rows.
-func (a *approximateSearch) evaluateFilters(pinned *view) (matchCount int) {
-	a.matches = a.matches[:0]
-	a.selections = resizeSlice(a.selections, len(pinned.segments))
-	var tailStart time.Time
-	for i, source := range pinned.segments {
-		if i == len(pinned.sorted) {
-			tailStart = time.Now()
-		}
-		if !source.mayHaveVisibleRow(a.generation) {
-			continue
-		}
-		rowCount := source.rowCount.Load()
-		rows := &a.selections[i].matches
-		source.evaluateFilters(a.search, rows, a.filterScratch[:])
-		if count := rows.countRows(span{0, rowCount}); count > 0 {
-			a.matches = append(a.matches, segmentMatches{source.serial, source, *rows, rowCount})
-			matchCount += count
-		}
-	}
-	if !tailStart.IsZero() {
-		a.index.chargeTailTime(time.Since(tailStart))
-	}
-	slices.SortFunc(a.matches, func(first, second segmentMatches) int { return cmp.Compare(first.serial, second.serial) })
-	return matchCount
-}
-
-// TestMatches implements capped.RowSelector.
-func (a *approximateSearch) TestMatches(records []uint32, isAccepted []bool) {
-	const lookahead = 16
-	table := a.index.locations
-	for _, record := range records[:min(lookahead, len(records))] {
-		table.prefetchRecord(record)
-	}
-	for i, record := range records {
-		if i+lookahead < len(records) {
-			table.prefetchRecord(records[i+lookahead])
-		}
-		// The newest location is loaded first, because a merge moves it to the other.
-		locations := table.GetRow(record)
-		isAccepted[i] = a.isMatch(location(locations[0].Load())) || a.isMatch(location(locations[1].Load()))
-	}
-}
-
-func (a *approximateSearch) isMatch(at location) bool {
-	matches := a.matches
-	for len(matches) > 1 {
-		middle := len(matches) / 2
-		if matches[middle].serial <= at.getSerial() {
-			matches = matches[middle:]
-		} else {
-			matches = matches[:middle]
-		}
-	}
-	return len(matches) > 0 && matches[0].serial == at.getSerial() && matches[0].rows.has(at.getRow())
-}
-
-// TestVisibility implements capped.RowSelector.
+// TestVisibility implements capped.VisibilityTester.
 func (a *approximateSearch) TestVisibility(rows []uint32, isAccepted []bool) {
 	records := a.index.records
 	for _, row := range rows {
@@ -185,20 +116,4 @@ func (a *approximateSearch) TestVisibility(rows []uint32, isAccepted []bool) {
 		header := records.getHeader(RecordID(row))
 		isAccepted[i] = header.isVisible(a.generation) && slices.Contains(a.shardIDs, header.shardID)
 	}
-}
-
-// AppendMatches implements capped.RowSelector.
-func (a *approximateSearch) AppendMatches(records []uint32) []uint32 {
-	for _, matched := range a.matches {
-		generation := matched.source.encodeGeneration(a.generation)
-		for first, word := range matched.rows.iterateWords(span{0, matched.rowCount}) {
-			for ; word != 0; word &= word - 1 {
-				summary := &matched.source.rows[first+uint32(bits.TrailingZeros64(word))]
-				if summary.mayBeVisible(generation) {
-					records = append(records, uint32(summary.record))
-				}
-			}
-		}
-	}
-	return records
 }

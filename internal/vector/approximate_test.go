@@ -108,7 +108,7 @@ func TestApproximateResultsDependOnlyOnTheQualifyingRows(t *testing.T) {
 					})
 					require.Len(t, expected, len(exactScores))
 					if maxPrice < 1000 {
-						source, err := predicate.Parse(fmt.Sprint("price < ", maxPrice))
+						source, err := predicate.Parse(fmt.Sprint([]string{"price < ", "not price >= "}[random.IntN(2)], maxPrice))
 						require.NoError(t, err)
 						query.Predicate, _ = predicate.Compile("", source, predicate.InSearchQuery)
 					}

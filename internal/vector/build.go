@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 	"unsafe"
 
 	"github.com/bilmora/genpin/internal/offheap"
@@ -31,6 +32,10 @@ type sortedSegment struct {
 	// firstGroups is indexed by cluster, and firstRows by group. Both also hold the end of the last.
 	firstGroups, firstRows []uint32
 	pruning                pruningTables
+
+	// byRecord is built once, by getRecordAttributes.
+	byRecordOnce sync.Once
+	byRecord     recordAttributes
 }
 
 func (s *sortedSegment) getLayout() layout { return layout{s.anchors, s.basis} }
@@ -249,6 +254,7 @@ func (s *sortedSegment) copyRows(input *mergeInput, order []uint64) (unencodedRo
 	}
 	s.rowCount.Store(uint32(len(order)))
 
+	s.rowCapacity = len(order)
 	s.postings = map[string]*posting{}
 	for i, source := range input.segments {
 		if successors[i] == nil {

@@ -70,9 +70,6 @@ type Index struct {
 	approximateSearches sync.Pool
 	// maxTrainedRows is the live row count above which the layout is not trained again.
 	maxTrainedRows atomic.Int64
-	// locations grows under mutex. lastSerial is the serial number of the newest segment.
-	locations  locationTable
-	lastSerial atomic.Uint32
 
 	// weakShare holds the float64 bits of a moving average of the share of queries that are weak (see search.isWeak).
 	weakShare atomic.Uint64
@@ -147,7 +144,6 @@ func NewIndex(records *RecordStore) *Index {
 	x := &Index{
 		space:         records.space,
 		records:       records,
-		locations:     newLocationTable(),
 		startTime:     time.Now(),
 		mergeRequest:  make(chan struct{}, 1),
 		awaitedMerges: make(chan chan struct{}),
@@ -182,13 +178,10 @@ func (s *space) validateVector(vector []float32) error {
 }
 
 // admitRecord implements recordObserver.
-func (x *Index) admitRecord(record RecordID) error {
+func (x *Index) admitRecord() error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	if x.mergeError != nil {
-		return x.mergeError
-	}
-	return x.locations.Grow(int(record) + 1)
+	return x.mergeError
 }
 
 // addRecord implements recordObserver.
@@ -199,7 +192,6 @@ func (x *Index) addRecord(record RecordID, labels [][]byte, properties []byte, e
 	defer x.mutex.Unlock()
 	if x.openTail == nil || x.openTail.rowCount.Load() == tailCapacity {
 		x.openTail = newTailSegment(x.stride, findHighestFloor(x.records.shards))
-		x.numberSegment(x.openTail)
 		x.viewMutex.Lock()
 		x.view.segments = append(x.view.segments, x.openTail)
 		x.viewMutex.Unlock()
@@ -208,7 +200,6 @@ func (x *Index) addRecord(record RecordID, labels [][]byte, properties []byte, e
 	header := x.records.getHeader(record)
 	x.insertion.prepare(x.kernels, x.records.getVector(record), math.MaxInt8)
 	x.openTail.appendRow(record, header.created, &x.insertion, x.computeRowScale(&x.insertion), labels, properties)
-	x.locations.moveRecord(x.openTail, x.openTail.rowCount.Load()-1)
 	x.recordChanges(1)
 	return entryError
 }
@@ -235,7 +226,7 @@ func (x *Index) pinView() (view, error) {
 func (x *Index) countBytes() int {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	byteCount := len(x.view.getTails())*tailCapacity*x.stride + x.locations.CountBytes()
+	byteCount := len(x.view.getTails()) * tailCapacity * x.stride
 	for _, approximate := range x.listApproximates() {
 		byteCount += approximate.rows.CountBytes()
 	}
@@ -263,6 +254,5 @@ func (x *Index) close() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	releaseSegments(x.view.sorted)
-	x.locations.Release()
 	x.spareMemory.Trim(0)
 }

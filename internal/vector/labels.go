@@ -4,6 +4,9 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"sync"
+
+	"github.com/bilmora/genpin/internal/predicate"
 )
 
 // bitmap is a set of rows of one segment.
@@ -124,9 +127,20 @@ func appendDistinctLabels(distinct, filters [][]string) [][]string {
 	return distinct
 }
 
+// attributes indexes the labels and properties of some rows.
+type attributes struct {
+	// rowCapacity exceeds every row, and is the length of every bitmap.
+	rowCapacity int
+	// postingsMutex guards postings and tailColumns, which grow in a tail. A sorted segment has sortedColumns instead.
+	postingsMutex sync.RWMutex
+	postings      map[string]*posting
+	tailColumns   map[predicate.Column]tailColumn
+	sortedColumns map[predicate.Column]*sortedColumn
+}
+
 // evaluateFilters sets *matches to the rows that have a label of every set of query, and match its predicate. query has
 // at least one of both. scratch has limits.MaxPredicateDepth elements.
-func (s *segment) evaluateFilters(query *search, matches *bitmap, scratch []bitmap) {
+func (s *attributes) evaluateFilters(query *search, matches *bitmap, scratch []bitmap) {
 	s.postingsMutex.RLock()
 	defer s.postingsMutex.RUnlock()
 	filters := query.filters
@@ -134,19 +148,19 @@ func (s *segment) evaluateFilters(query *search, matches *bitmap, scratch []bitm
 		s.evaluateExpression(&program.Root, scratch)
 		*matches = append((*matches)[:0], scratch[0]...)
 	} else {
-		*matches = matches.resize(len(s.rows))
+		*matches = matches.resize(s.rowCapacity)
 		s.addLabelMatches(filters[0], *matches)
 		filters = filters[1:]
 	}
 	for _, labels := range filters {
-		scratch[0] = scratch[0].resize(len(s.rows))
+		scratch[0] = scratch[0].resize(s.rowCapacity)
 		s.addLabelMatches(labels, scratch[0])
 		matches.intersect(scratch[0])
 	}
 }
 
 // addLabelMatches adds the rows with one of labels to matches. It needs s.postingsMutex.
-func (s *segment) addLabelMatches(labels []string, matches bitmap) {
+func (s *attributes) addLabelMatches(labels []string, matches bitmap) {
 	for _, label := range labels {
 		if list := s.postings[label]; list != nil {
 			list.mergeInto(matches)

@@ -199,8 +199,9 @@ func (x *Index) beginMerge(kind mergeKind) (view, uint64, error) {
 
 // finishMerge replaces sources by result, and frees what the searches of sources were still using.
 func (x *Index) finishMerge(ctx context.Context, sources view, result mergeResult, kind mergeKind) error {
-	for _, built := range subtractSegments(result.sorted, sources.sorted) {
-		x.numberSegment(&built.segment)
+	if len(x.listApproximates()) > 0 {
+		// Otherwise filtered searches would wait for it.
+		result.sorted[0].getRecordAttributes()
 	}
 	x.mutex.Lock()
 	x.viewMutex.Lock()

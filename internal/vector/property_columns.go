@@ -64,7 +64,7 @@ type sortedColumn struct {
 }
 
 // addProperties adds the keys of an encoded google.protobuf.Struct to a tail. It needs s.postingsMutex.
-func (s *segment) addProperties(row uint32, properties []byte) {
+func (s *attributes) addProperties(row uint32, properties []byte) {
 	predicate.VisitKeys(properties, func(name predicate.Column, key []byte) {
 		column := s.tailColumns[name]
 		column.addKey(row, string(key))
@@ -234,7 +234,7 @@ func mergeColumnSources(sources []columnSource) *sortedColumn {
 }
 
 // mergeColumns sets the columns of s from sources. successors has those of each source, or nil if s has none of its rows.
-func (s *segment) mergeColumns(sources []*segment, successors [][]uint32) {
+func (s *attributes) mergeColumns(sources []*segment, successors [][]uint32) {
 	sourcesByName := map[predicate.Column][]columnSource{}
 	for index, source := range sources {
 		if successors[index] == nil {
@@ -250,7 +250,7 @@ func (s *segment) mergeColumns(sources []*segment, successors [][]uint32) {
 	s.sortedColumns = map[predicate.Column]*sortedColumn{}
 	for name, columnSources := range sourcesByName {
 		if column := mergeColumnSources(columnSources); len(column.rows) > 0 {
-			column.buildBitmaps(len(s.rows), name.Type != predicate.Presence)
+			column.buildBitmaps(s.rowCapacity, name.Type != predicate.Presence)
 			s.sortedColumns[name] = column
 		}
 	}
@@ -286,9 +286,9 @@ func (c *sortedColumn) buildBitmaps(rowCount int, hasRanges bool) {
 
 // evaluateExpression sets scratch[0] to the rows of s that match expression, and may overwrite one further element of
 // scratch for each level of nesting. It needs s.postingsMutex.
-func (s *segment) evaluateExpression(expression *predicate.Expression, scratch []bitmap) {
+func (s *attributes) evaluateExpression(expression *predicate.Expression, scratch []bitmap) {
 	if len(expression.Operands) == 0 {
-		scratch[0] = scratch[0].resize(len(s.rows))
+		scratch[0] = scratch[0].resize(s.rowCapacity)
 		s.addComparisonMatches(expression, scratch[0])
 		return
 	}
@@ -306,13 +306,13 @@ func (s *segment) evaluateExpression(expression *predicate.Expression, scratch [
 		for index := range matches {
 			matches[index] = ^matches[index]
 		}
-		if usedBitCount := len(s.rows) % 64; usedBitCount > 0 {
+		if usedBitCount := s.rowCapacity % 64; usedBitCount > 0 {
 			matches[len(matches)-1] &= 1<<usedBitCount - 1
 		}
 	}
 }
 
-func (s *segment) addComparisonMatches(comparison *predicate.Expression, matches bitmap) {
+func (s *attributes) addComparisonMatches(comparison *predicate.Expression, matches bitmap) {
 	if comparison.Kind == predicate.HasLabel {
 		s.addLabelMatches(comparison.Keys, matches)
 	} else if column := s.sortedColumns[comparison.Column]; column != nil {

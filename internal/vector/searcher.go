@@ -30,7 +30,7 @@ type recordObserver interface {
 	// encodeVector does the work of an insert that needs no lock, for addRecord.
 	encodeVector(vector []float32, encoded *encodedVector)
 	// admitRecord precedes addRecord. After an error the searcher does not refer to the record.
-	admitRecord(record RecordID) error
+	admitRecord() error
 	// addRecord makes a complete, live record searchable. After an error the record must expire.
 	addRecord(record RecordID, labels [][]byte, properties []byte, encoded *encodedVector) error
 	// noteChanges reports that count rows were deleted or have expired.

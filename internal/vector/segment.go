@@ -2,7 +2,6 @@ package vector
 
 import (
 	"math"
-	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -21,8 +20,7 @@ func (s span) countRows() int { return int(s.end - s.start) }
 // segment is an append-only array of quantized rows. codes and scales extend
 // at least kernel.BlockRows beyond every row, so a kernel may start at any row.
 type segment struct {
-	// serial tells the segment from the others of any view.
-	serial uint32
+	attributes
 	codes  []byte
 	scales []kernel.RowScale
 	rows   []rowSummary
@@ -39,12 +37,6 @@ type segment struct {
 	maxDeleted uint64
 	// baseGeneration is the origin of the generations in rows.
 	baseGeneration uint64
-
-	// postingsMutex guards postings and tailColumns, which grow in a tail. A sorted segment has sortedColumns instead.
-	postingsMutex sync.RWMutex
-	postings      map[string]*posting
-	tailColumns   map[predicate.Column]tailColumn
-	sortedColumns map[predicate.Column]*sortedColumn
 }
 
 // rowSummary saves the read of a record whose row was already known to be invisible when it entered the segment.
@@ -78,9 +70,11 @@ func newTailSegment(stride int, baseGeneration uint64) *segment {
 	const paddedCapacity = tailCapacity + kernel.BlockRows
 	s := &segment{
 		codes: make([]byte, paddedCapacity*stride), scales: make([]kernel.RowScale, paddedCapacity),
-		rows: make([]rowSummary, tailCapacity), postings: map[string]*posting{}, maxDeleted: notDeleted, baseGeneration: baseGeneration,
-		tailColumns: map[predicate.Column]tailColumn{},
+		rows: make([]rowSummary, tailCapacity), maxDeleted: notDeleted, baseGeneration: baseGeneration,
 	}
+	s.rowCapacity = tailCapacity
+	s.postings = map[string]*posting{}
+	s.tailColumns = map[predicate.Column]tailColumn{}
 	s.minCreated.Store(notDeleted)
 	return s
 }

@@ -90,7 +90,7 @@ func (s *Shard) Insert(row Row) (RecordID, error) {
 	header.shardID = s.id
 	header.created = row.Created
 	header.norm = r.widened.norm
-	if err := r.searcher.admitRecord(record); err != nil {
+	if err := r.searcher.admitRecord(); err != nil {
 		header.deleted.Store(expired)
 		r.freeBlocks([]RecordID{record})
 		r.freeRecords = append(r.freeRecords, record)

@@ -1,6 +1,7 @@
 package capped
 
 import (
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -9,23 +10,28 @@ import (
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
-// blockReference is a block of a list. Its block and its entries are written before slotCount covers them.
-type blockReference struct {
-	block     *kernel.EntryBlock
+// blockRun is adjacent blocks of a list, of which only the last may have unused slots. Its first block and its entries
+// are written before slotCount covers them.
+type blockRun struct {
+	first     *kernel.EntryBlock
 	slotCount atomic.Int32
 }
 
-// entryList is an append-only sequence of entries. Its references are full blocks, and then at least one that is not.
+// entryList is an append-only sequence of entries. Its first usedRunCount runs have them, and an empty one follows.
 type entryList struct {
-	references []blockReference
-	entryCount int
+	runs         []blockRun
+	usedRunCount int
+	entryCount   int
+	// The last entry is in row lastBlock of blocks.
+	blocks    *offheap.Table[byte]
+	lastBlock uint32
 }
 
 // listTable holds lists of entries. One writer at a time may run beside any number of calls of appendTasks.
 type listTable struct {
-	width int
-	// heads has the first of the references that readers see for each list, or nil.
-	heads []atomic.Pointer[blockReference]
+	width, blockBytes int
+	// heads has the first of the runs that readers see for each list, or nil.
+	heads []atomic.Pointer[blockRun]
 
 	// The remaining fields belong to the writer.
 	lists []entryList
@@ -39,7 +45,8 @@ type listTable struct {
 func newListTable(listCount, width, chunkBytes int) *listTable {
 	return &listTable{
 		width:      width,
-		heads:      make([]atomic.Pointer[blockReference], listCount),
+		blockBytes: kernel.CountEntryBlockBytes(width),
+		heads:      make([]atomic.Pointer[blockRun], listCount),
 		lists:      make([]entryList, listCount),
 		blocks:     offheap.NewTable[byte](kernel.CountEntryBlockBytes(width), chunkBytes),
 		chunkBytes: chunkBytes,
@@ -49,11 +56,6 @@ func newListTable(listCount, width, chunkBytes int) *listTable {
 // reserveBlocks lets the writer use count further blocks.
 func (t *listTable) reserveBlocks(count int) error {
 	return t.blocks.Grow(int(t.usedBlockCount) + count)
-}
-
-func (t *listTable) takeBlock() *kernel.EntryBlock {
-	t.usedBlockCount++
-	return (*kernel.EntryBlock)(unsafe.Pointer(&t.blocks.GetRow(t.usedBlockCount - 1)[0]))
 }
 
 // beginRewrite precedes a call of rewriteList for every list.
@@ -76,29 +78,49 @@ func (t *listTable) release() {
 	t.blocks.Release()
 }
 
+// getBlock returns block index of a run.
+func (t *listTable) getBlock(run *blockRun, index int) *kernel.EntryBlock {
+	return (*kernel.EntryBlock)(unsafe.Add(unsafe.Pointer(run.first), index*t.blockBytes))
+}
+
+// addBlock gives a list, whose blocks are full, a reserved one.
+func (t *listTable) addBlock(list *entryList) {
+	number := t.usedBlockCount
+	t.usedBlockCount++
+	memory := t.blocks.GetRow(number)
+	// The capacity of a row extends to the end of its chunk.
+	isAdjacent := list.blocks == t.blocks && list.lastBlock+1 == number && cap(t.blocks.GetRow(number-1)) > t.blockBytes
+	list.blocks = t.blocks
+	list.lastBlock = number
+	if isAdjacent {
+		return
+	}
+	if list.usedRunCount+1 >= len(list.runs) {
+		runs := make([]blockRun, 2*list.usedRunCount+2)
+		for i := range list.usedRunCount {
+			runs[i].first = list.runs[i].first
+			runs[i].slotCount.Store(list.runs[i].slotCount.Load())
+		}
+		list.runs = runs
+	}
+	list.runs[list.usedRunCount].first = (*kernel.EntryBlock)(unsafe.Pointer(&memory[0]))
+	list.usedRunCount++
+}
+
 // extendList may use one reserved block.
 func (t *listTable) extendList(list *entryList, added *entry, row uint32) {
-	index := list.entryCount / kernel.BlockRows
-	slot := list.entryCount % kernel.BlockRows
-	if index+1 >= len(list.references) {
-		references := make([]blockReference, len(list.references)*3/2+4)
-		for i := range index {
-			references[i].block = list.references[i].block
-			references[i].slotCount.Store(kernel.BlockRows)
-		}
-		list.references = references
+	if list.entryCount%kernel.BlockRows == 0 {
+		t.addBlock(list)
 	}
-	reference := &list.references[index]
-	if slot == 0 {
-		reference.block = t.takeBlock()
-	}
-	added.store(reference.block, slot, row)
-	reference.slotCount.Store(int32(slot + 1))
+	run := &list.runs[list.usedRunCount-1]
+	slot := int(run.slotCount.Load())
+	added.store(t.getBlock(run, slot/kernel.BlockRows), slot%kernel.BlockRows, row)
+	run.slotCount.Store(int32(slot + 1))
 	list.entryCount++
 }
 
 func (t *listTable) publishList(list uint32) {
-	t.heads[list].Store(unsafe.SliceData(t.lists[list].references))
+	t.heads[list].Store(unsafe.SliceData(t.lists[list].runs))
 }
 
 // addEntry may use one reserved block.
@@ -109,18 +131,17 @@ func (t *listTable) addEntry(list uint32, added *entry, row uint32) {
 
 // rewriteList replaces a list by a copy, in adjacent blocks, of the entries whose rows isKept accepts.
 func (t *listTable) rewriteList(list uint32, isKept func(row uint32) bool) error {
-	old := t.lists[list]
-	if err := t.reserveBlocks(old.entryCount/kernel.BlockRows + 1); err != nil {
+	if err := t.reserveBlocks(t.lists[list].entryCount/kernel.BlockRows + 1); err != nil {
 		return err
 	}
-	copied := entryList{references: make([]blockReference, old.entryCount/kernel.BlockRows+2)}
+	var copied entryList
 	var moved entry
-	for index := range old.entryCount {
-		block := old.references[index/kernel.BlockRows].block
-		slot := index % kernel.BlockRows
-		if isKept(block.Rows[slot]) {
-			moved.load(block, slot, t.width)
-			t.extendList(&copied, &moved, block.Rows[slot])
+	for _, old := range t.appendTasks(nil, list, kernel.ScanTask{}) {
+		for slot, row := range old.Block.Rows[:old.SlotCount] {
+			if isKept(row) {
+				moved.load(old.Block, slot, t.width)
+				t.extendList(&copied, &moved, row)
+			}
 		}
 	}
 	t.lists[list] = copied
@@ -137,19 +158,21 @@ func (t *listTable) prefetchList(list uint32) {
 
 // appendTasks appends a copy of task for each block of list.
 func (t *listTable) appendTasks(tasks []kernel.ScanTask, list uint32, task kernel.ScanTask) []kernel.ScanTask {
-	for reference := t.heads[list].Load(); reference != nil; {
-		slotCount := int16(reference.slotCount.Load())
-		if slotCount > 0 {
-			// Copying task after storing its fields would stall on store forwarding.
-			tasks = append(tasks, task)
-			added := &tasks[len(tasks)-1]
-			added.Block = reference.block
-			added.SlotCount = slotCount
-		}
-		if slotCount < kernel.BlockRows {
+	for run := t.heads[list].Load(); run != nil; run = (*blockRun)(unsafe.Add(unsafe.Pointer(run), unsafe.Sizeof(*run))) {
+		slotCount := int(run.slotCount.Load())
+		if slotCount == 0 {
 			break
 		}
-		reference = (*blockReference)(unsafe.Add(unsafe.Pointer(reference), unsafe.Sizeof(*reference)))
+		first := len(tasks)
+		tasks = slices.Grow(tasks, slotCount/kernel.BlockRows+1)[:first+(slotCount+kernel.BlockRows-1)/kernel.BlockRows]
+		for index := range tasks[first:] {
+			added := &tasks[first+index]
+			added.Block = t.getBlock(run, index)
+			added.CentroidScore = task.CentroidScore
+			added.SumOffset = task.SumOffset
+			added.Cap = task.Cap
+			added.SlotCount = int16(min(slotCount-index*kernel.BlockRows, kernel.BlockRows))
+		}
 	}
 	return tasks
 }

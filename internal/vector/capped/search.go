@@ -16,12 +16,20 @@ const EffortCount = 64
 const (
 	// The uncappedListCount nearest lists have no cap.
 	uncappedListCount = 4
-	// Relative to the mean score of the groups, the cap of any other list is listSlope times its score, minus bestSlope
-	// times the highest score of a list, plus a share of the distance to 1. That is listMarginStep for each step
-	// of effort.
-	listSlope      = 1.25
-	bestSlope      = 0.5
-	listMarginStep = 0.01
+	// The cap of any other list is the higher of two lines of its score. All scores are relative to the mean score of
+	// the groups, and margins are shares of the distance from that to 1.
+	//
+	// The steep line decides near the query. It subtracts the scores of the best list and of the referenceListCount
+	// nearest ones, so a query in a dense region reads about as many lists as one in a sparse region.
+	steepSlope         = 2.75
+	bestSlope          = 0.35
+	referenceSlope     = 1.72
+	referenceListCount = 16
+	steepMarginStep    = 0.015
+	// The shallow line decides for the distant rows of a narrow filter, which the steep one would rank by their lists.
+	shallowSlope      = 0.625
+	minShallowMargin  = -0.035
+	shallowMarginStep = 0.006
 	// The margin of an entry, in standard deviations of its error, rises with the effort too. A low one loses rows
 	// near the threshold from every query, whereas a low list margin loses the best rows of a few.
 	minCodeMargin  = 0.5
@@ -39,10 +47,6 @@ const (
 	maxRoundBlocks = 256
 	// refineBatchRows is the number of candidates that are scored between two updates of the threshold.
 	refineBatchRows = 32
-	// Scoring a row of Query.ListMatches takes as long as scanning entriesPerMatch entries.
-	entriesPerMatch = 8
-	// The lists are not tried for at most directMatchFactor times the square root of the row count.
-	directMatchFactor = 15
 )
 
 // ErrUnscalable reports a query that is zero, or whose inner products are too far from 1 for float32.
@@ -55,22 +59,19 @@ type Query struct {
 	K      int
 	// Effort is below EffortCount.
 	Effort int
-	// Rows decides which rows qualify.
-	Rows RowSelector
-	// IsFiltered is false if every row matches. Otherwise at most MatchCount do.
-	IsFiltered bool
+	// A row qualifies if it matches and is visible. Such a row was added before the search began.
+	Visibility VisibilityTester
+	// Matches is nil if every row matches. The search overwrites it. It may have rows that are absent, if they are
+	// neither visible nor being added meanwhile.
+	Matches RowSet
+	// MatchCount is about the size of Matches. It affects only the time of the search.
 	MatchCount int
 }
 
-// RowSelector decides which rows qualify: those that match and are visible. Such a row was added before the search began.
-type RowSelector interface {
-	// TestMatches sets isAccepted[i] for rows[i], in a filtered search.
-	TestMatches(rows []uint32, isAccepted []bool)
-	// TestVisibility sets isAccepted[i] for rows[i]. It gets far fewer rows than TestMatches, so it may cost more.
-	TestVisibility(rows []uint32, isAccepted []bool)
-	// AppendMatches appends every qualifying row of a filtered search once. It may add other rows, even absent
-	// ones, that are not being added meanwhile.
-	AppendMatches(rows []uint32) []uint32
+// VisibilityTester decides which rows are visible. It gets only the rows that score well.
+type VisibilityTester interface {
+	// TestVisibility sets isVisible[i] for rows[i].
+	TestVisibility(rows []uint32, isVisible []bool)
 }
 
 // Finalist is a qualifying row that may be among the best K. Its rank score is its score, confined to its bounds.
@@ -99,20 +100,21 @@ type searcher struct {
 	index *Index
 	query Query
 
-	// A list has no cap from uncappedScore on. capOffset is the part of any other cap that is the same for all lists.
-	uncappedScore int16
-	capOffset     int32
-	codeMargin    float64
+	// A list has no cap from uncappedScore on. The offsets are the terms of the two lines that all lists share.
+	uncappedScore              int16
+	steepOffset, shallowOffset int32
+	codeMargin                 float64
 	// estimateError is the margin of the int8 estimate of a row of weight 1.
 	estimateError float32
 	candidates    []candidate
 
 	// The remaining fields are scratch memory.
-	roundTasks []kernel.ScanTask
-	roundCaps  []int16
-	rows       []uint32
-	estimates  []float32
-	isAccepted []bool
+	roundTasks, batchTasks []kernel.ScanTask
+	slotCandidates         []candidate
+	roundCaps              []int16
+	rows                   []uint32
+	estimates              []float32
+	isAccepted             []bool
 }
 
 func newSearcher(x *Index) *searcher {
@@ -142,7 +144,7 @@ func (s *searcher) search(query Query, finalists []Finalist) ([]Finalist, error)
 		return finalists, ErrUnscalable
 	}
 	s.beginSearch(query)
-	if query.IsFiltered {
+	if query.Matches != nil {
 		s.scanFiltered()
 	} else {
 		s.scanLists(math.MaxInt)
@@ -151,27 +153,23 @@ func (s *searcher) search(query Query, finalists []Finalist) ([]Finalist, error)
 	return s.appendFinalists(finalists, scoreScale), nil
 }
 
-// scanFiltered has two plans, which add the same finalists. The lists are slow if the matches are few or far from the
-// query, and the matches if they are many or in very long lists. So each plan gives up when the other would have ended.
-func (s *searcher) scanFiltered() {
-	rowCount := int(s.index.rowCount.Load())
-	hasManyMatches := float64(s.query.MatchCount) > directMatchFactor*math.Sqrt(float64(rowCount))
-	if hasManyMatches && s.scanLists(s.query.MatchCount*entriesPerMatch/kernel.BlockRows) {
-		return
-	}
-	if !s.scanMatches(rowCount) {
-		s.scanLists(math.MaxInt)
-	}
-}
-
 // beginSearch follows s.probe.setVector.
 func (s *searcher) beginSearch(query Query) {
 	s.query = query
-	s.begin(uncappedListCount)
+	s.begin(referenceListCount)
 	s.uncappedScore = s.lists[min(uncappedListCount, len(s.lists))-1].getScore()
-	listMargin := listMarginStep * float64(query.Effort)
-	bestExcess := float64(int32(s.lists[0].getScore()) - s.meanScore)
-	s.capOffset = s.meanScore + int32(listMargin*float64(capUnit-s.meanScore)) - int32(bestSlope*bestExcess)
+	references := s.lists[:min(referenceListCount, len(s.lists))]
+	var excessSum int32
+	for _, list := range references {
+		excessSum += int32(list.getScore()) - s.meanScore
+	}
+	referenceTerm := int32(referenceSlope * float64(excessSum/int32(len(references))))
+	bestTerm := int32(bestSlope * float64(int32(s.lists[0].getScore())-s.meanScore))
+	distance := float64(capUnit - s.meanScore)
+	steepMargin := steepMarginStep * float64(query.Effort)
+	shallowMargin := minShallowMargin + float64(shallowMarginStep*float64(query.Effort))
+	s.steepOffset = s.meanScore + int32(steepMargin*distance) - referenceTerm - bestTerm
+	s.shallowOffset = s.meanScore + int32(shallowMargin*distance)
 	s.codeMargin = minCodeMargin + float64(codeMarginStep*float64(query.Effort))
 	s.reset(query.K)
 }
@@ -181,7 +179,8 @@ func (s *searcher) computeListCap(score int16) int16 {
 	if score >= s.uncappedScore {
 		return noCap
 	}
-	return saturateInt16(s.capOffset + 256*listSlope*(int32(score)-s.meanScore)>>8)
+	excess := int32(score) - s.meanScore
+	return saturateInt16(max(s.steepOffset+256*steepSlope*excess>>8, s.shallowOffset+256*shallowSlope*excess>>8))
 }
 
 func (s *searcher) newListTask(list rankedList) kernel.ScanTask {
@@ -222,7 +221,9 @@ func (s *searcher) scanLists(maxBlockCount int) bool {
 			s.refineCandidates(0)
 			return true
 		}
-		s.scanRound()
+		if s.query.Matches == nil || !s.tryScanSparseRound() {
+			s.scanRound()
+		}
 		s.refineCandidates(int32(typicalMargin))
 		maxBlockCount -= len(s.roundTasks)
 	}
@@ -233,43 +234,35 @@ func (s *searcher) scanLists(maxBlockCount int) bool {
 func (s *searcher) scanRound() {
 	s.roundCaps = s.scanner.scanTasks(s.roundTasks, 0, s.roundCaps)
 	s.slots = s.scanner.selectSlots(s.slots[:0], s.roundCaps, s.capThreshold, noCap)
-	s.rows = s.rows[:0]
 	for _, slot := range s.slots {
-		s.rows = append(s.rows, getSlotRow(s.roundTasks, slot))
-	}
-	if s.query.IsFiltered {
-		s.isAccepted = resizeSlice(s.isAccepted, len(s.rows))
-		s.query.Rows.TestMatches(s.rows, s.isAccepted)
-	}
-	for i, row := range s.rows {
-		if !s.query.IsFiltered || s.isAccepted[i] {
-			s.candidates = append(s.candidates, newCandidate(row, s.roundCaps[s.slots[i]]))
+		if row := getSlotRow(s.roundTasks, slot); s.query.Matches == nil || s.query.Matches.getBit(row) != 0 {
+			s.candidates = append(s.candidates, newCandidate(row, s.roundCaps[slot]))
 		}
 	}
 }
 
 // drainCandidates passes the candidates whose bound is at least the threshold plus lead to refine, the highest first,
-// and removes them. Each batch may raise the threshold.
-func (s *searcher) drainCandidates(lead int32, refine func(batch []candidate)) {
+// and returns the others. Each batch may raise the threshold.
+func (s *searcher) drainCandidates(candidates []candidate, lead int32, refine func(batch []candidate)) []candidate {
 	// The candidates from start to end may still qualify. Those after them wait for a later call.
 	start := 0
-	end := len(s.candidates)
+	end := len(candidates)
 	for batchRows := max(refineBatchRows, s.query.K); ; batchRows += batchRows / 4 {
 		pivot := newCandidate(0, saturateInt16(int32(s.capThreshold)+lead))
-		end = start + kernel.PartitionKeys(s.candidates[start:end], pivot)
+		end = start + kernel.PartitionKeys(candidates[start:end], pivot)
 		if start == end {
 			break
 		}
 		count := min(batchRows, end-start)
-		kernel.SelectHighestKeys(s.candidates[start:end], count)
-		refine(s.candidates[start : start+count])
+		kernel.SelectHighestKeys(candidates[start:end], count)
+		refine(candidates[start : start+count])
 		start += count
 	}
-	s.candidates = slices.Delete(s.candidates, 0, start)
+	return slices.Delete(candidates, 0, start)
 }
 
 func (s *searcher) refineCandidates(lead int32) {
-	s.drainCandidates(lead, func(batch []candidate) {
+	s.candidates = s.drainCandidates(s.candidates, lead, func(batch []candidate) {
 		s.rows = s.rows[:0]
 		for _, member := range batch {
 			s.rows = append(s.rows, member.getRow())
@@ -285,7 +278,7 @@ func (s *searcher) refineCandidates(lead int32) {
 			}
 		}
 		s.isAccepted = resizeSlice(s.isAccepted, count)
-		s.query.Rows.TestVisibility(s.rows[:count], s.isAccepted)
+		s.query.Visibility.TestVisibility(s.rows[:count], s.isAccepted)
 		for i, isVisible := range s.isAccepted {
 			if isVisible {
 				s.addFinalist(s.rows[i], s.estimates[i], s.computeEstimateError(s.rows[i]), batch[i].getBound())
@@ -318,59 +311,4 @@ func (s *searcher) computeEstimateError(row uint32) float32 {
 		return s.estimateError
 	}
 	return float32(s.estimateError * s.index.getState(row).weight)
-}
-
-// scanMatches estimates the score of every matching row, and looks up the caps of the best. It reports false if it gave
-// up after looking through about maxBlockCount blocks.
-func (s *searcher) scanMatches(maxBlockCount int) bool {
-	const chunkRows = 1024
-	s.candidates = s.candidates[:0]
-	s.rows = s.query.Rows.AppendMatches(s.rows[:0])
-	validCount := uint32(min(s.index.codes.CountRows(), s.index.states.CountRows()))
-	s.rows = slices.DeleteFunc(s.rows, func(row uint32) bool { return row >= validCount })
-	for rows := range slices.Chunk(s.rows, chunkRows) {
-		for i, estimate := range s.estimateScores(rows) {
-			bound := saturateInt16(float64(estimate+s.computeEstimateError(rows[i]))*capUnit + 1)
-			if bound >= s.capThreshold {
-				s.candidates = append(s.candidates, newCandidate(rows[i], bound))
-			}
-		}
-	}
-	s.drainCandidates(0, func(batch []candidate) {
-		slices.Sort(batch)
-		s.rows = s.rows[:0]
-		for _, member := range slices.Backward(batch) {
-			s.rows = append(s.rows, member.getRow())
-			arena.PrefetchValue(s.index.getState(member.getRow()))
-		}
-		s.isAccepted = resizeSlice(s.isAccepted, len(batch))
-		s.query.Rows.TestVisibility(s.rows, s.isAccepted)
-		for i, estimate := range s.estimateScores(s.rows) {
-			estimateError := s.computeEstimateError(s.rows[i])
-			if s.isAccepted[i] && estimate+estimateError >= s.threshold && maxBlockCount >= 0 {
-				rowCap, blockCount := s.findRowCap(s.rows[i], estimate, estimateError)
-				s.addFinalist(s.rows[i], estimate, estimateError, rowCap)
-				maxBlockCount -= blockCount
-			}
-		}
-	})
-	return maxBlockCount >= 0
-}
-
-// findRowCap returns the highest cap of the entries of row, or one that limits nothing, and the blocks of their lists.
-func (s *searcher) findRowCap(row uint32, estimate, estimateError float32) (rowCap int16, blockCount int) {
-	rowCap = lowestCap
-	for _, list := range s.index.getState(row).lists.getLists() {
-		task := s.newListTask(s.rankList(list))
-		if task.Cap <= rowCap || task.Cap < s.capThreshold {
-			continue
-		}
-		entryCap, listBlockCount := s.scanner.findEntryCap(s.index.lists, list, row, task)
-		rowCap = max(rowCap, entryCap)
-		blockCount += listBlockCount
-		if convertCap(rowCap, estimate) >= estimate+estimateError {
-			break
-		}
-	}
-	return rowCap, blockCount
 }

@@ -16,18 +16,12 @@ import (
 	"github.com/bilmora/genpin/internal/vector/vectortest"
 )
 
-// rowSet is a RowSelector of the rows that are true in it.
+// rowSet has the rows that match a filter, and those that are visible.
 type rowSet struct{ matches, visible []bool }
 
 func newFullRowSet(rowCount int) rowSet {
 	all := slices.Repeat([]bool{true}, rowCount)
 	return rowSet{all, all}
-}
-
-func (s rowSet) TestMatches(rows []uint32, isAccepted []bool) {
-	for i, row := range rows {
-		isAccepted[i] = s.matches[row]
-	}
 }
 
 func (s rowSet) TestVisibility(rows []uint32, isAccepted []bool) {
@@ -36,13 +30,16 @@ func (s rowSet) TestVisibility(rows []uint32, isAccepted []bool) {
 	}
 }
 
-func (s rowSet) AppendMatches(rows []uint32) []uint32 {
+// encodeMatches returns the shortest RowSet, so that a search also meets rows beyond its end.
+func (s rowSet) encodeMatches() RowSet {
+	matches := RowSet{0}
 	for row, isMatch := range s.matches {
 		if isMatch {
-			rows = append(rows, uint32(row))
+			matches = append(matches, make(RowSet, row/64+2-len(matches))...)
+			matches[row/64] |= 1 << (row % 64)
 		}
 	}
-	return rows
+	return matches
 }
 
 func drawVectors(random *rand.Rand, draw vectortest.Distribution, count int) [][]float32 {
@@ -106,6 +103,7 @@ func rankFinalists(space Space, query Query, vectors [][]float32, finalists []Fi
 }
 
 func searchRows(t testing.TB, x *Index, query Query, vectors [][]float32) []rankedRow {
+	query.Matches = slices.Clone(query.Matches)
 	finalists, err := x.Search(query, nil)
 	require.NoError(t, err)
 	return rankFinalists(x.directory.space, query, vectors, finalists)
@@ -120,10 +118,10 @@ func rankEveryRow(x *Index, query Query, vectors [][]float32) []rankedRow {
 	for list := range tasks {
 		tasks[list] = s.newListTask(s.rankList(uint32(list)))
 	}
-	rows := query.Rows.(rowSet)
+	rows := query.Visibility.(rowSet)
 	var finalists []Finalist
-	for _, row := range rows.AppendMatches(nil) {
-		if !rows.visible[row] {
+	for row := range uint32(len(rows.matches)) {
+		if !rows.matches[row] || !rows.visible[row] {
 			continue
 		}
 		state := x.getState(row)
@@ -212,9 +210,10 @@ func TestSearchReturnsTheTopOfTheRankingWhateverTheLayout(t *testing.T) {
 			for range 30 {
 				shares := []float64{1, 1, 0.5, 0.1, 0.01, 0}
 				matchShare := shares[random.IntN(len(shares))]
-				query := Query{
-					Vector: test.draw(random), K: 1 << random.IntN(8), Effort: random.IntN(EffortCount),
-					Rows: drawRowSet(random, rowCount, matchShare, shares[random.IntN(5)]), IsFiltered: matchShare < 1,
+				rows := drawRowSet(random, rowCount, matchShare, shares[random.IntN(5)])
+				query := Query{Vector: test.draw(random), K: 1 << random.IntN(8), Effort: random.IntN(EffortCount), Visibility: rows}
+				if matchShare < 1 {
+					query.Matches = rows.encodeMatches()
 				}
 				if !slices.ContainsFunc(query.Vector, func(value float32) bool { return value != 0 }) {
 					_, err := indexes[0].Search(query, nil)
@@ -270,7 +269,7 @@ func TestRecallRisesWithEffortAndRowsFindThemselves(t *testing.T) {
 		rows := newFullRowSet(rowCount)
 		foundCounts := map[int]int{}
 		for range queryCount {
-			query := Query{Vector: draw(random), K: k, Rows: rows}
+			query := Query{Vector: draw(random), K: k, Visibility: rows}
 			var unbounded []Finalist
 			for row := range uint32(rowCount) {
 				unbounded = append(unbounded, Finalist{row, -math.MaxFloat32, math.MaxFloat32, 0})
@@ -287,7 +286,7 @@ func TestRecallRisesWithEffortAndRowsFindThemselves(t *testing.T) {
 		require.Less(t, foundCounts[0], foundCounts[EffortCount-1])
 		require.GreaterOrEqual(t, foundCounts[EffortCount-1], queryCount*k*99/100)
 		for row := rowCount - 500; row < rowCount; row++ {
-			require.EqualValues(t, row, searchRows(t, x, Query{Vector: vectors[row], K: 1, Rows: rows}, vectors)[0].row)
+			require.EqualValues(t, row, searchRows(t, x, Query{Vector: vectors[row], K: 1, Visibility: rows}, vectors)[0].row)
 		}
 	}
 }
@@ -319,13 +318,13 @@ func TestRankingHasFixedBits(t *testing.T) {
 			vectors := drawVectors(nil, drawVector, rowCount)
 			x := buildIndex(t, space, encoded, vectors, listIndexes(rowCount))
 			for effort := range EffortCount {
-				query := Query{Vector: drawVector(nil), K: 100, Effort: effort, Rows: newFullRowSet(rowCount)}
+				query := Query{Vector: drawVector(nil), K: 100, Effort: effort, Visibility: newFullRowSet(rowCount)}
 				for _, ranked := range searchRows(t, x, query, vectors) {
 					require.NoError(t, binary.Write(checksum, binary.LittleEndian, ranked))
 				}
 			}
 		}
-		require.Equal(t, "64f016a3", fmt.Sprintf("%08x", checksum.Sum32()), kernels.Name)
+		require.Equal(t, "af8078ac", fmt.Sprintf("%08x", checksum.Sum32()), kernels.Name)
 	}
 }
 
@@ -336,7 +335,7 @@ func TestFilteredSearchAmongDuplicates(t *testing.T) {
 	vectors := slices.Repeat([][]float32{{1, 2}}, rowCount)
 	x := buildIndex(t, space, trainDefinition(t, space, rowCount, vectors), vectors, listIndexes(rowCount))
 	rows := drawRowSet(rand.New(rand.NewPCG(5, 5)), rowCount, 0.1, 1)
-	query := Query{Vector: []float32{2, 1}, K: 5, Rows: rows, IsFiltered: true}
+	query := Query{Vector: []float32{2, 1}, K: 5, Visibility: rows, Matches: rows.encodeMatches()}
 	require.Equal(t, rankEveryRow(x, query, vectors), searchRows(t, x, query, vectors))
 }
 

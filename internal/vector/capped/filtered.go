@@ -1,0 +1,189 @@
+package capped
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/vector/kernel"
+)
+
+// These constants affect only the time of a search.
+const (
+	// Estimating the score of a match takes as long as finding and testing entriesPerMatch entries.
+	entriesPerMatch = 20
+	// The lists are not tried for at most directMatchFactor times the square root of the row count.
+	directMatchFactor = 5
+	// Estimating the scores of matchesPerBlockScan rows takes as long as scanning the signs of a block.
+	matchesPerBlockScan = 2
+)
+
+// RowSet has a bit for each row. Its last word is 0, and stands for all higher rows too.
+type RowSet []uint64
+
+// getBit returns 1 for a member, and otherwise 0.
+func (r RowSet) getBit(row uint32) int { return int(r[min(int(row/64), len(r)-1)] >> (row % 64) & 1) }
+
+// removeRow takes a row that is or was a member.
+func (r RowSet) removeRow(row uint32) { r[row/64] &^= 1 << (row % 64) }
+
+// appendRows appends the members below end.
+func (r RowSet) appendRows(rows []uint32, end int) []uint32 {
+	for index, word := range r {
+		for ; word != 0; word &= word - 1 {
+			if row := 64*index + bits.TrailingZeros64(word); row < end {
+				rows = append(rows, uint32(row))
+			}
+		}
+	}
+	return rows
+}
+
+// scanFiltered has two plans, which add the same finalists. The lists are slow if the matches are few or far from the
+// query, and the matches if they are many or in very long lists. So each plan gives up when the other would have ended.
+func (s *searcher) scanFiltered() {
+	rowCount := int(s.index.rowCount.Load())
+	hasManyMatches := float64(s.query.MatchCount) > directMatchFactor*math.Sqrt(float64(rowCount))
+	if hasManyMatches && s.scanLists(s.query.MatchCount*entriesPerMatch/kernel.BlockRows) {
+		return
+	}
+	if !s.scanMatches(rowCount) {
+		s.scanLists(math.MaxInt)
+	}
+}
+
+// computeBound returns an upper bound of the rank score of row, in capUnit.
+func (s *searcher) computeBound(row uint32, estimate float32) int16 {
+	return saturateInt16(float64(estimate+s.computeEstimateError(row))*capUnit + 1)
+}
+
+// selectMatchingSlots sets s.slots and s.rows to the entries of s.roundTasks that match. It reads one cache line of
+// each block.
+func (s *searcher) selectMatchingSlots() {
+	const lookahead = 24
+	tasks := s.roundTasks
+	for _, task := range tasks[:min(lookahead, len(tasks))] {
+		arena.PrefetchValue(&task.Block.Rows[0])
+	}
+	matches := s.query.Matches
+	s.slots = s.slots[:0]
+	s.rows = s.rows[:0]
+	for index := range tasks {
+		arena.PrefetchValue(&tasks[min(index+lookahead, len(tasks)-1)].Block.Rows[0])
+		rows := tasks[index].Block.Rows[:tasks[index].SlotCount]
+		mask := 0
+		for _, row := range slices.Backward(rows) {
+			mask = 2*mask + matches.getBit(row)
+		}
+		for ; mask != 0; mask &= mask - 1 {
+			slot := bits.TrailingZeros(uint(mask))
+			s.slots = append(s.slots, uint32(index*kernel.BlockRows+slot))
+			s.rows = append(s.rows, rows[slot])
+		}
+	}
+}
+
+// tryScanSparseRound adds the finalists of s.roundTasks and reports true, unless many of their entries match. It
+// estimates the scores of the matches first, and so reads the signs of only the few blocks with a good one.
+//
+// A row leaves the matches once none of its other entries can change the result.
+func (s *searcher) tryScanSparseRound() bool {
+	s.selectMatchingSlots()
+	if len(s.rows) > matchesPerBlockScan*len(s.roundTasks) {
+		return false
+	}
+	// These candidates have a slot in place of their row.
+	candidates := s.slotCandidates[:0]
+	for i, estimate := range s.estimateScores(s.rows) {
+		if bound := s.computeBound(s.rows[i], estimate); bound >= s.capThreshold {
+			listCap := s.roundTasks[s.slots[i]/kernel.BlockRows].Cap
+			candidates = append(candidates, newCandidate(s.slots[i], min(bound, listCap)))
+		} else {
+			s.query.Matches.removeRow(s.rows[i])
+		}
+	}
+	s.slotCandidates = s.drainCandidates(candidates, 0, s.refineSlots)
+	return true
+}
+
+// refineSlots adds the finalists among candidates whose rows are slots of s.roundTasks.
+func (s *searcher) refineSlots(batch []candidate) {
+	s.rows = s.rows[:0]
+	s.slots = s.slots[:0]
+	s.batchTasks = s.batchTasks[:0]
+	for _, member := range batch {
+		slot := member.getRow()
+		if row := getSlotRow(s.roundTasks, slot); s.query.Matches.getBit(row) != 0 {
+			s.rows = append(s.rows, row)
+			s.slots = append(s.slots, slot)
+			s.batchTasks = append(s.batchTasks, s.roundTasks[slot/kernel.BlockRows])
+		}
+	}
+	s.isAccepted = resizeSlice(s.isAccepted, len(s.rows))
+	s.query.Visibility.TestVisibility(s.rows, s.isAccepted)
+	s.roundCaps = s.scanner.scanTasks(s.batchTasks, 0, s.roundCaps)
+	for i, estimate := range s.estimateScores(s.rows) {
+		row := s.rows[i]
+		estimateError := s.computeEstimateError(row)
+		entryCap := s.roundCaps[i*kernel.BlockRows+int(s.slots[i]%kernel.BlockRows)]
+		if s.isAccepted[i] {
+			s.addFinalist(row, estimate, estimateError, entryCap)
+		}
+		if !s.isAccepted[i] || convertCap(entryCap, estimate) >= estimate+estimateError {
+			s.query.Matches.removeRow(row)
+		}
+	}
+}
+
+// scanMatches estimates the score of every matching row, and looks up the caps of the best. It reports false if it gave
+// up after looking through about maxBlockCount blocks.
+func (s *searcher) scanMatches(maxBlockCount int) bool {
+	const chunkRows = 1024
+	s.candidates = s.candidates[:0]
+	s.rows = s.query.Matches.appendRows(s.rows[:0], min(s.index.codes.CountRows(), s.index.states.CountRows()))
+	for rows := range slices.Chunk(s.rows, chunkRows) {
+		for i, estimate := range s.estimateScores(rows) {
+			if bound := s.computeBound(rows[i], estimate); bound >= s.capThreshold {
+				s.candidates = append(s.candidates, newCandidate(rows[i], bound))
+			}
+		}
+	}
+	s.drainCandidates(s.candidates, 0, func(batch []candidate) {
+		slices.Sort(batch)
+		s.rows = s.rows[:0]
+		for _, member := range slices.Backward(batch) {
+			s.rows = append(s.rows, member.getRow())
+			arena.PrefetchValue(s.index.getState(member.getRow()))
+		}
+		s.isAccepted = resizeSlice(s.isAccepted, len(batch))
+		s.query.Visibility.TestVisibility(s.rows, s.isAccepted)
+		for i, estimate := range s.estimateScores(s.rows) {
+			estimateError := s.computeEstimateError(s.rows[i])
+			if s.isAccepted[i] && estimate+estimateError >= s.threshold && maxBlockCount >= 0 {
+				rowCap, blockCount := s.findRowCap(s.rows[i], estimate, estimateError)
+				s.addFinalist(s.rows[i], estimate, estimateError, rowCap)
+				maxBlockCount -= blockCount
+			}
+		}
+	})
+	return maxBlockCount >= 0
+}
+
+// findRowCap returns the highest cap of the entries of row, or one that limits nothing, and the blocks of their lists.
+func (s *searcher) findRowCap(row uint32, estimate, estimateError float32) (rowCap int16, blockCount int) {
+	rowCap = lowestCap
+	for _, list := range s.index.getState(row).lists.getLists() {
+		task := s.newListTask(s.rankList(list))
+		if task.Cap <= rowCap || task.Cap < s.capThreshold {
+			continue
+		}
+		entryCap, listBlockCount := s.scanner.findEntryCap(s.index.lists, list, row, task)
+		rowCap = max(rowCap, entryCap)
+		blockCount += listBlockCount
+		if convertCap(rowCap, estimate) >= estimate+estimateError {
+			break
+		}
+	}
+	return rowCap, blockCount
+}

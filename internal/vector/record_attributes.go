@@ -1,0 +1,107 @@
+package vector
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/bilmora/genpin/internal/predicate"
+	"github.com/bilmora/genpin/internal/vector/capped"
+)
+
+// recordAttributes are the attributes of a sorted segment with its records in place of its rows. The entries of an
+// approximate index name records, so testing one against a filter reads one bit of a bitmap that fits the cache.
+type recordAttributes struct {
+	attributes
+	// members has the records of the segment. A negation matches the others too.
+	members bitmap
+}
+
+// getRecordAttributes builds its result at the first call, which takes tens of milliseconds for a million rows.
+func (s *sortedSegment) getRecordAttributes() *recordAttributes {
+	s.byRecordOnce.Do(func() { s.byRecord.translateSegment(&s.segment) })
+	return &s.byRecord
+}
+
+// prepareRecordAttributes builds those of the live segment, so that no search waits for them.
+func (x *Index) prepareRecordAttributes() error {
+	pinned, err := x.pinView()
+	if err != nil {
+		return err
+	}
+	defer pinned.release()
+	pinned.getLive().getRecordAttributes()
+	return nil
+}
+
+func (r *recordAttributes) translateSegment(source *segment) {
+	records := make([]uint32, len(source.rows))
+	for row, summary := range source.rows {
+		records[row] = uint32(summary.record)
+		r.rowCapacity = max(r.rowCapacity, int(summary.record)+1)
+	}
+	r.members = r.members.resize(r.rowCapacity)
+	r.members.addRows(records)
+	r.postings = make(map[string]*posting, len(source.postings))
+	for label, list := range source.postings {
+		translated := &posting{}
+		list.visitRows(func(row uint32) { translated.add(records[row], r.rowCapacity) })
+		r.postings[label] = translated
+	}
+	r.sortedColumns = make(map[predicate.Column]*sortedColumn, len(source.sortedColumns))
+	for name, column := range source.sortedColumns {
+		translated := &sortedColumn{keyBytes: column.keyBytes, keyStarts: column.keyStarts, entryStarts: column.entryStarts}
+		translated.rows = make([]uint32, len(column.rows))
+		for entry, row := range column.rows {
+			translated.rows[entry] = records[row]
+		}
+		translated.buildBitmaps(r.rowCapacity, name.Type != predicate.Presence)
+		r.sortedColumns[name] = translated
+	}
+}
+
+// findMatchingRecords returns the records of pinned that match the query's filters, and their number. It leaves out
+// some that are not visible.
+func (a *approximateSearch) findMatchingRecords(pinned *view) (records capped.RowSet, matchCount int) {
+	a.recordMatches = a.recordMatches[:0]
+	if live := pinned.getLive(); live.mayHaveVisibleRow(a.generation) {
+		byRecord := live.getRecordAttributes()
+		byRecord.evaluateFilters(a.search, &a.recordMatches, a.filterScratch[:])
+		if a.request.Predicate != nil {
+			a.recordMatches.intersect(byRecord.members)
+		}
+	}
+	for _, source := range pinned.sorted[1:] {
+		a.addMatchingRecords(&source.segment)
+	}
+	tailStart := time.Now()
+	for _, tail := range pinned.getTails() {
+		a.addMatchingRecords(tail)
+	}
+	if len(pinned.getTails()) > 0 {
+		a.index.chargeTailTime(time.Since(tailStart))
+	}
+	a.recordMatches = append(a.recordMatches, 0)
+	return capped.RowSet(a.recordMatches), a.recordMatches.countRows(span{0, uint32(64 * len(a.recordMatches))})
+}
+
+// addMatchingRecords translates the matches of a small segment one by one.
+func (a *approximateSearch) addMatchingRecords(source *segment) {
+	if !source.mayHaveVisibleRow(a.generation) {
+		return
+	}
+	rowCount := source.rowCount.Load()
+	source.evaluateFilters(a.search, &a.segmentMatches, a.filterScratch[:])
+	generation := source.encodeGeneration(a.generation)
+	for first, word := range a.segmentMatches.iterateWords(span{0, rowCount}) {
+		for ; word != 0; word &= word - 1 {
+			summary := &source.rows[first+uint32(bits.TrailingZeros64(word))]
+			if !summary.mayBeVisible(generation) {
+				continue
+			}
+			if missingCount := int(summary.record/64) + 1 - len(a.recordMatches); missingCount > 0 {
+				a.recordMatches = append(a.recordMatches, make(bitmap, missingCount)...)
+			}
+			a.recordMatches.add(uint32(summary.record))
+		}
+	}
+}
