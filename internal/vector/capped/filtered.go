@@ -64,14 +64,14 @@ func (s *searcher) selectMatchingSlots() {
 	const lookahead = 24
 	tasks := s.roundTasks
 	for _, task := range tasks[:min(lookahead, len(tasks))] {
-		arena.PrefetchValue(&task.Block.Rows[0])
+		task.Block.PrefetchRows()
 	}
 	matches := s.query.Matches
 	s.slots = s.slots[:0]
 	s.rows = s.rows[:0]
 	for index := range tasks {
-		arena.PrefetchValue(&tasks[min(index+lookahead, len(tasks)-1)].Block.Rows[0])
-		rows := tasks[index].Block.Rows[:tasks[index].SlotCount]
+		tasks[min(index+lookahead, len(tasks)-1)].Block.PrefetchRows()
+		rows := tasks[index].Block.GetRows()[:tasks[index].SlotCount]
 		mask := 0
 		for _, row := range slices.Backward(rows) {
 			mask = 2*mask + matches.getBit(row)

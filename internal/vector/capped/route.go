@@ -225,6 +225,7 @@ func (r *route) scanGroups(lowest, highest int16) {
 	for _, group := range r.indexes {
 		r.tasks = r.directory.groupLists.appendTasks(r.tasks, group, r.newGroupTask(group))
 	}
+	r.scanner.interleaveTasks(r.tasks[first:])
 	r.caps = r.scanner.scanTasks(r.tasks, first, r.caps)
 }
 

@@ -27,8 +27,8 @@ const (
 	referenceListCount = 16
 	steepMarginStep    = 0.015
 	// The shallow line decides for the distant rows of a narrow filter, which the steep one would rank by their lists.
-	shallowSlope      = 0.625
-	minShallowMargin  = -0.035
+	shallowSlope      = 0.8125
+	minShallowMargin  = -0.085
 	shallowMarginStep = 0.006
 	// The margin of an entry, in standard deviations of its error, rises with the effort too. A low one loses rows
 	// near the threshold from every query, whereas a low list margin loses the best rows of a few.
@@ -232,6 +232,7 @@ func (s *searcher) scanLists(maxBlockCount int) bool {
 
 // scanRound adds the matching entries of s.roundTasks that reach the threshold to s.candidates.
 func (s *searcher) scanRound() {
+	s.scanner.interleaveTasks(s.roundTasks)
 	s.roundCaps = s.scanner.scanTasks(s.roundTasks, 0, s.roundCaps)
 	s.slots = s.scanner.selectSlots(s.slots[:0], s.roundCaps, s.capThreshold, noCap)
 	for _, slot := range s.slots {
@@ -242,8 +243,9 @@ func (s *searcher) scanRound() {
 }
 
 // drainCandidates passes the candidates whose bound is at least the threshold plus lead to refine, the highest first,
-// and returns the others. Each batch may raise the threshold.
+// and returns the others that may still qualify. Each batch may raise the threshold.
 func (s *searcher) drainCandidates(candidates []candidate, lead int32, refine func(batch []candidate)) []candidate {
+	candidates = kernel.KeepKeys(candidates, newCandidate(0, s.capThreshold))
 	// The candidates from start to end may still qualify. Those after them wait for a later call.
 	start := 0
 	end := len(candidates)

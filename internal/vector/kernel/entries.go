@@ -64,6 +64,14 @@ type EntryBlock struct {
 // CountEntryBlockBytes returns the size of an EntryBlock with its signs.
 func CountEntryBlockBytes(width int) int { return EntryBlockHeaderBytes + BlockRows*width/8 }
 
+// GetRows returns b.Rows. It reads only their cache line, whereas the nil check of b.Rows reads the one before it too.
+func (b *EntryBlock) GetRows() *[BlockRows]uint32 {
+	return (*[BlockRows]uint32)(unsafe.Add(unsafe.Pointer(b), unsafe.Offsetof(b.Rows)))
+}
+
+// PrefetchRows starts loading b.Rows. It has no nil check, which would wait for the block.
+func (b *EntryBlock) PrefetchRows() { Prefetch(unsafe.Pointer(b.GetRows()), 1) }
+
 // GetSigns returns memory whose byte BlockRows*i has the signs of slot for the elements from 8*i on. A set bit is +1.
 func (b *EntryBlock) GetSigns(slot, width int) []byte {
 	signs := unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(b), EntryBlockHeaderBytes)), BlockRows*width/8)

@@ -12,6 +12,17 @@ func PartitionKeys[Key ~uint64](keys []Key, pivot Key) (count int) {
 	return count
 }
 
+// KeepKeys returns, in the memory of keys, those that are at least pivot. It is faster than PartitionKeys.
+func KeepKeys[Key ~uint64](keys []Key, pivot Key) []Key {
+	count := 0
+	for _, value := range keys {
+		keys[count] = value
+		_, isBelow := bits.Sub64(uint64(value), uint64(pivot), 0)
+		count += int(1 - isBelow)
+	}
+	return keys[:count]
+}
+
 // SelectHighestKeys moves the count highest of keys to the front.
 func SelectHighestKeys[Key ~uint64](keys []Key, count int) {
 	for count > 0 && count < len(keys) {
