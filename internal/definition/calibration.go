@@ -2,6 +2,7 @@ package definition
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -21,8 +22,11 @@ const (
 	// Filtered and unfiltered searches each count as known from this many measured ones on.
 	knownQueryCount = QuerySampleSize / 2
 	// Searches of a kind that is not known get at least the effort at which the others miss this share of what the
-	// target permits. Filters, and queries that are unlike the documents, miss up to three times as much.
-	cautiousMissShare = 1.0 / 3
+	// target permits. Queries that are unlike the documents miss up to three times as much, and filters six times.
+	cautiousMissShare       = 1.0 / 3
+	cautiousFilterMissShare = 1.0 / 6
+	// The selectivities of the filters of one group differ by at most this factor.
+	maxSelectivityRatio = 3
 	// At most this share of the sampled searches may be below getTailRecall, so that the 5th percentile of all is not.
 	maxTailShare = 0.03
 )
@@ -45,7 +49,7 @@ func IsMeasuredFarEnough(curves []Curve, targetRecall float64) bool {
 	for _, curve := range curves {
 		missSum += 1 - curve[len(curve)-1]
 	}
-	return missSum <= float64(len(curves))*(1-targetRecall)*cautiousMissShare/4
+	return missSum <= float64(len(curves))*(1-targetRecall)*cautiousFilterMissShare/3
 }
 
 // ClassifyFilter returns the class of a search whose filters match the share selectivity of the documents.
@@ -59,14 +63,21 @@ func ClassifyFilter(selectivity float64) genpinv1.QueryClass {
 	return genpinv1.QueryClass_QUERY_CLASS_NARROW_FILTER
 }
 
-func isFiltered(class genpinv1.QueryClass) bool {
+// IsFiltered reports whether the searches of class have a filter or a predicate.
+func IsFiltered(class genpinv1.QueryClass) bool {
 	return class >= genpinv1.QueryClass_QUERY_CLASS_BROAD_FILTER
 }
 
-// GroupByShape divides the queries of one class by the names of the labels and properties that they filter. A filter
-// that correlates with the vectors needs more effort than a random one of its selectivity, and a common mean would hide
-// that. The shapes with too few queries form one group.
-func GroupByShape(queries []*genpinv1.SearchQuery) (groups [][]*genpinv1.SearchQuery) {
+// SampledQuery is a search whose filters match the share Selectivity of the documents.
+type SampledQuery struct {
+	*genpinv1.SearchQuery
+	Selectivity float64
+}
+
+// GroupByShape divides the queries of one class by their selectivity, and by the names of the labels and properties
+// that they filter. A filter that correlates with the vectors needs more effort than a random one of its selectivity,
+// and a common mean would hide that. The shapes with too few queries form one group.
+func GroupByShape(queries []SampledQuery) (groups [][]*genpinv1.SearchQuery) {
 	queriesByShape := map[string][]*genpinv1.SearchQuery{}
 	for _, query := range queries {
 		var names []string
@@ -79,8 +90,9 @@ func GroupByShape(queries []*genpinv1.SearchQuery) (groups [][]*genpinv1.SearchQ
 			names = append(names, comparison.Label+comparison.Property)
 		})
 		slices.Sort(names)
-		shape := strings.Join(slices.Compact(names), "\x00")
-		queriesByShape[shape] = append(queriesByShape[shape], query)
+		selectivityLevel := math.Floor(-math.Log(query.Selectivity) / math.Log(maxSelectivityRatio))
+		shape := fmt.Sprintf("%q %g", slices.Compact(names), selectivityLevel)
+		queriesByShape[shape] = append(queriesByShape[shape], query.SearchQuery)
 	}
 	var rare []*genpinv1.SearchQuery
 	for _, shape := range slices.Sorted(maps.Keys(queriesByShape)) {
@@ -106,29 +118,29 @@ func Calibrate(
 ) *genpinv1.Calibration {
 	curves = maps.Clone(curves)
 	maps.DeleteFunc(curves, func(_ genpinv1.QueryClass, class []Curve) bool { return len(class) < minClassQueryCount })
-	cautiousRecall := 1 - (1-targetRecall)*cautiousMissShare
 	stored := curves[genpinv1.QueryClass_QUERY_CLASS_STORED]
 	storedEffort := findEffort(stored, targetRecall, maxEffort)
-	cautiousEffort := findEffort(stored, cautiousRecall, maxEffort)
 	effort := storedEffort
 	unfiltered := curves[genpinv1.QueryClass_QUERY_CLASS_UNFILTERED]
 	if unfiltered != nil {
 		effort = max(effort, findSampledEffort(unfiltered, targetRecall, maxEffort))
 	}
+	cautiousFilterRecall := 1 - (1-targetRecall)*cautiousFilterMissShare
+	cautiousFilterEffort := findEffort(stored, cautiousFilterRecall, maxEffort)
 	if len(unfiltered) < knownQueryCount {
-		effort = max(effort, cautiousEffort)
+		effort = max(effort, findEffort(stored, 1-(1-targetRecall)*cautiousMissShare, maxEffort))
 	} else {
-		cautiousEffort = max(cautiousEffort, findEffort(unfiltered, cautiousRecall, maxEffort))
+		cautiousFilterEffort = max(cautiousFilterEffort, findEffort(unfiltered, cautiousFilterRecall, maxEffort))
 	}
 	var filteredEffort, filteredCount int
 	for class := range curves {
-		if isFiltered(class) {
+		if IsFiltered(class) {
 			filteredEffort = max(filteredEffort, findSampledEffort(curves[class], targetRecall, maxEffort))
 			filteredCount += len(curves[class])
 		}
 	}
 	if filteredCount < knownQueryCount {
-		filteredEffort = max(filteredEffort, cautiousEffort)
+		filteredEffort = max(filteredEffort, cautiousFilterEffort)
 	}
 	for _, group := range filterGroups {
 		if len(group) >= minClassQueryCount {
@@ -143,13 +155,13 @@ func Calibrate(
 		calibration.FirstStoredEffort = previous.FirstStoredEffort
 	}
 	for _, class := range slices.Sorted(maps.Keys(curves)) {
-		recalls := listRecalls(curves[class], GetEffort(calibration, isFiltered(class)), maxEffort)
+		recalls := listRecalls(curves[class], GetEffort(calibration, IsFiltered(class)), maxEffort)
 		slices.Sort(recalls)
 		measurement := &genpinv1.RecallMeasurement{
 			QueryClass: class, QueryCount: uint32(len(recalls)), Recall: computeMean(recalls), RecallP05: recalls[len(recalls)/20],
 		}
 		if previous != nil {
-			measurement.PreviousRecall = computeMean(listRecalls(curves[class], GetEffort(previous, isFiltered(class)), maxEffort))
+			measurement.PreviousRecall = computeMean(listRecalls(curves[class], GetEffort(previous, IsFiltered(class)), maxEffort))
 		}
 		calibration.Measurements = append(calibration.Measurements, measurement)
 	}

@@ -46,6 +46,9 @@ func TestCalibrationGivesEveryClassTheTarget(t *testing.T) {
 		"few filters are known": {classes{
 			stored: buildCurves(100, 10), unfiltered: buildCurves(300, 10), narrow: buildCurves(40, 10),
 		}, 10, 15},
+		"unknown filters get more than unknown searches": {classes{
+			stored: slices.Repeat([]Curve{{0.96, 0.985, 0.985, 0.995}}, 100),
+		}, 1, 3},
 		"the curves end too low": {classes{stored: slices.Repeat([]Curve{{0.5, 0.9}}, 100)}, testMaxEffort, testMaxEffort},
 	} {
 		calibration := Calibrate(test.curves, nil, 0.95, testMaxEffort, nil)
@@ -70,18 +73,20 @@ func TestRecalibrationReportsTheRecallThatItHasRepaired(t *testing.T) {
 }
 
 func TestHardFilterIsNotHiddenByEasyOnesOfItsSelectivity(t *testing.T) {
-	buildQueries := func(count int, label string) []*genpinv1.SearchQuery {
-		return slices.Repeat([]*genpinv1.SearchQuery{{Filters: []*genpinv1.LabelSet{{Labels: []string{label}}}}}, count)
+	buildQueries := func(count int, label string, selectivity float64) []SampledQuery {
+		query := &genpinv1.SearchQuery{Filters: []*genpinv1.LabelSet{{Labels: []string{label}}}}
+		return slices.Repeat([]SampledQuery{{query, selectivity}}, count)
 	}
 	byProperty := &genpinv1.SearchQuery{Predicate: &genpinv1.Predicate{Property: "day"}}
 	var sizes []int
 	for _, group := range GroupByShape(slices.Concat(
-		buildQueries(20, "topic=a"), buildQueries(400, "language=en"), buildQueries(20, "topic=b"), buildQueries(3, "rare=a"),
-		[]*genpinv1.SearchQuery{byProperty, {Filters: []*genpinv1.LabelSet{{}}}},
+		buildQueries(20, "topic=a", 0.5), buildQueries(400, "language=en", 0.6), buildQueries(20, "topic=b", 0.4),
+		buildQueries(50, "language=de", 0.1), buildQueries(3, "rare=a", 0.5),
+		[]SampledQuery{{byProperty, 1}, {&genpinv1.SearchQuery{Filters: []*genpinv1.LabelSet{{}}}, 0}},
 	)) {
 		sizes = append(sizes, len(group))
 	}
-	require.Equal(t, []int{400, 40, 5}, sizes)
+	require.Equal(t, []int{400, 50, 40, 5}, sizes)
 
 	easy := slices.Repeat([]Curve{{1}}, 400)
 	hard := slices.Repeat([]Curve{{0.9, 0.9, 0.9, 0.9, 0.96}}, 40)

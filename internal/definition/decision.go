@@ -147,7 +147,7 @@ func (o IndexObservation) haveRowsChanged(calibration *genpinv1.Calibration) boo
 func (o IndexObservation) isCalibrationUrgent(calibration *genpinv1.Calibration) bool {
 	var unfilteredCount, filteredCount uint32
 	for _, measurement := range calibration.Measurements {
-		if isFiltered(measurement.QueryClass) {
+		if IsFiltered(measurement.QueryClass) {
 			filteredCount += measurement.QueryCount
 		} else if measurement.QueryClass == genpinv1.QueryClass_QUERY_CLASS_UNFILTERED {
 			unfilteredCount += measurement.QueryCount

@@ -43,7 +43,7 @@ type indexMemory struct {
 	lastCalibration   timedStep
 	lastTraining      timedStep
 	// queries has the newest sampled searches of each class, oldest first.
-	queries map[genpinv1.QueryClass][]*genpinv1.SearchQuery
+	queries map[genpinv1.QueryClass][]definition.SampledQuery
 }
 
 type timedStep struct {
@@ -149,7 +149,7 @@ func (c *controller) getMemory(key definition.Key) *indexMemory {
 	if c.memories[key] == nil {
 		c.memories[key] = &indexMemory{
 			lastCalibration: timedStep{endTime: c.startTime}, lastTraining: timedStep{endTime: c.startTime},
-			queries: map[genpinv1.QueryClass][]*genpinv1.SearchQuery{},
+			queries: map[genpinv1.QueryClass][]definition.SampledQuery{},
 		}
 	}
 	return c.memories[key]

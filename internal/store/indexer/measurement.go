@@ -5,8 +5,12 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"runtime"
 	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -19,6 +23,9 @@ import (
 const (
 	// batchProbeCount probes are measured together, at one generation, so no measurement outlasts the floor.
 	batchProbeCount = 64
+	// One batch runs for every processorsPerBatch processors. Searches cost up to twice as much until the first
+	// calibration with their sample ends.
+	processorsPerBatch = 4
 	// A batch is tried this often, because hosts fail and lag.
 	maxBatchAttemptCount = 3
 	// effortStep separates the measured efforts. The recall between them is interpolated.
@@ -32,23 +39,35 @@ type probe struct {
 	excludedID []byte
 }
 
-// measureCurves returns the recall curves of those probes whose searches match a document.
+func countConcurrentBatches() int { return max(runtime.GOMAXPROCS(0)/processorsPerBatch, 1) }
+
+// measureCurves returns, for each group, the recall curves of those probes whose searches match a document.
 func measureCurves(
-	ctx context.Context, n *node.Node, probes []probe, definitionID uint64, targetRecall float64,
-) (curves []definition.Curve, _ error) {
-	for batch := range slices.Chunk(probes, batchProbeCount) {
-		for attemptCount := 1; ; attemptCount++ {
-			batchCurves, err := measureBatch(ctx, n, batch, definitionID, targetRecall)
-			if err == nil {
-				curves = append(curves, batchCurves...)
-				break
-			}
-			if attemptCount == maxBatchAttemptCount || wait.Sleep(ctx, pollInterval) != nil {
-				return nil, err
-			}
+	ctx context.Context, n *node.Node, groups [][]probe, definitionID uint64, targetRecall float64,
+) ([][]definition.Curve, error) {
+	workers, ctx := errgroup.WithContext(ctx)
+	workers.SetLimit(countConcurrentBatches())
+	var mutex sync.Mutex
+	curves := make([][]definition.Curve, len(groups))
+	for index, probes := range groups {
+		for batch := range slices.Chunk(probes, batchProbeCount) {
+			workers.Go(func() error {
+				for attemptCount := 1; ; attemptCount++ {
+					batchCurves, err := measureBatch(ctx, n, batch, definitionID, targetRecall)
+					if err == nil {
+						mutex.Lock()
+						defer mutex.Unlock()
+						curves[index] = append(curves[index], batchCurves...)
+						return nil
+					}
+					if attemptCount == maxBatchAttemptCount || wait.Sleep(ctx, pollInterval) != nil {
+						return err
+					}
+				}
+			})
 		}
 	}
-	return curves, nil
+	return curves, workers.Wait()
 }
 
 // measuredProbe is a probe with at least one exact hit.

@@ -82,12 +82,9 @@ func (c *controller) calibrate(
 	}
 	rand.Shuffle(len(stored), func(i, j int) { stored[i], stored[j] = stored[j], stored[i] })
 	targetRecall := input.index.TargetRecall
-	storedCurves, err := measureCurves(ctx, c.node, stored[:min(len(stored), queryCount)], reference.Id, targetRecall)
-	if err != nil {
-		return nil, err
-	}
-	curves := map[genpinv1.QueryClass][]definition.Curve{genpinv1.QueryClass_QUERY_CLASS_STORED: storedCurves}
-	var filterGroups [][]definition.Curve
+	// classes is indexed like groups.
+	groups := [][]probe{stored[:min(len(stored), queryCount)]}
+	classes := []genpinv1.QueryClass{genpinv1.QueryClass_QUERY_CLASS_STORED}
 	for _, class := range slices.Sorted(maps.Keys(memory.queries)) {
 		queries := memory.queries[class]
 		for _, group := range definition.GroupByShape(queries[max(len(queries)-queryCount, 0):]) {
@@ -95,14 +92,20 @@ func (c *controller) calibrate(
 			for index, query := range group {
 				probes[index].query = query
 			}
-			groupCurves, err := measureCurves(ctx, c.node, probes, reference.Id, targetRecall)
-			if err != nil {
-				return nil, err
-			}
-			curves[class] = append(curves[class], groupCurves...)
-			if class != genpinv1.QueryClass_QUERY_CLASS_UNFILTERED {
-				filterGroups = append(filterGroups, groupCurves)
-			}
+			groups = append(groups, probes)
+			classes = append(classes, class)
+		}
+	}
+	curvesByGroup, err := measureCurves(ctx, c.node, groups, reference.Id, targetRecall)
+	if err != nil {
+		return nil, err
+	}
+	curves := map[genpinv1.QueryClass][]definition.Curve{}
+	var filterGroups [][]definition.Curve
+	for index, class := range classes {
+		curves[class] = append(curves[class], curvesByGroup[index]...)
+		if definition.IsFiltered(class) {
+			filterGroups = append(filterGroups, curvesByGroup[index])
 		}
 	}
 	calibration := definition.Calibrate(curves, filterGroups, targetRecall, vector.MaxEffort, previous)
@@ -110,6 +113,8 @@ func (c *controller) calibrate(
 	calibration.RowCount = input.index.RowCount
 	calibration.NewRowShare = newRowShare
 	memory.lastCalibration = endTimedStep(startTime)
+	// The pause before the next calibration follows the CPU time.
+	memory.lastCalibration.duration *= time.Duration(countConcurrentBatches())
 	c.node.Logger.Info("calibrated an index", "name", input.key.Name, "calibration", calibration.String(), "elapsed", time.Since(startTime))
 	return calibration, nil
 }
@@ -149,6 +154,7 @@ func (m *indexMemory) addSampledQueries(ctx context.Context, input stepInput) er
 	var documents []*genpinv1.StoredDocument
 	for _, query := range queries {
 		class := genpinv1.QueryClass_QUERY_CLASS_UNFILTERED
+		sampled := definition.SampledQuery{SearchQuery: query, Selectivity: 1}
 		if len(query.Filters) > 0 || query.Predicate != nil {
 			if documents == nil {
 				request := &genpinv1.SampleRowsRequest{Kind: input.key.Kind, Name: input.key.Name, Limit: labelSampleSize, OnlyLabels: true}
@@ -159,7 +165,8 @@ func (m *indexMemory) addSampledQueries(ctx context.Context, input stepInput) er
 					return err
 				}
 			}
-			class = definition.ClassifyFilter(estimateSelectivity(query, documents))
+			sampled.Selectivity = estimateSelectivity(query, documents)
+			class = definition.ClassifyFilter(sampled.Selectivity)
 		}
 		// A restriction of the schema may refuse a filter from a walk at a later generation.
 		for _, set := range query.Filters {
@@ -167,7 +174,7 @@ func (m *indexMemory) addSampledQueries(ctx context.Context, input stepInput) er
 			set.WalkProperty = ""
 		}
 		retained := m.queries[class]
-		m.queries[class] = append(retained[max(len(retained)+1-definition.QuerySampleSize, 0):], query)
+		m.queries[class] = append(retained[max(len(retained)+1-definition.QuerySampleSize, 0):], sampled)
 	}
 	return nil
 }
