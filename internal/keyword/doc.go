@@ -16,7 +16,8 @@
 //
 // # Search
 //
-// The terms of a query are ordered by the most that each can add in a segment. Those that together stay below the k-th
-// best score cannot make a hit alone, so their lists are only probed for the rows of the others (MaxScore, by Turtle
-// and Flood). See journal/keyword-search.md.
+// A search adds the postings of the rare terms to a sum for each row. The frequent terms are only probed, in a bitmap,
+// for the rows whose sums they can take to the k-th best score (MaxScore, by Turtle and Flood). Their bound is that of
+// one occurrence at the row's length, because their few repetitions are added like a rare term. A frequent term is
+// added too if those that are probed could make a hit alone (scan.go). See journal/keyword-search.md.
 package keyword

@@ -21,51 +21,44 @@ func newDictionaryKey(kind byte, name string) dictionaryKey {
 // labelSet is one filter of a query, and the rows of one segment that match it.
 type labelSet struct {
 	labels []dictionaryKey
-	// A row matches if it is in bitmap, which has the sparseCount postings of the short lists, or in one of denseCounts.
-	bitmap      [maxSegmentRows / 64]uint64
-	sparseCount int
-	denseCounts []*[maxSegmentRows]uint8
+	// rowCount is at least the size of rows.
+	rows     rowBitmap
+	rowCount int
 }
 
 // selectRows reports whether any row of s matches.
 func (l *labelSet) selectRows(s *segment) bool {
-	clear(l.bitmap[:(len(s.rows)+63)/64])
-	l.sparseCount = 0
-	l.denseCounts = l.denseCounts[:0]
+	words := l.rows[:(len(s.rows)+63)/64]
+	clear(words)
+	l.rowCount = 0
 	for _, label := range l.labels {
 		list := s.findList(label.key, label.hash)
 		if list == nil {
 			continue
 		}
-		if counts := s.getDenseCounts(list); counts != nil {
-			l.denseCounts = append(l.denseCounts, counts)
+		l.rowCount += int(list.length)
+		if dense := s.getDenseList(list); dense != nil {
+			for index := range words {
+				words[index] |= dense.rows[index]
+			}
 			continue
 		}
 		for _, labelled := range s.getPostings(list) {
-			l.bitmap[labelled.getRow()/64] |= 1 << (labelled.getRow() % 64)
-		}
-		l.sparseCount += int(list.length)
-	}
-	return l.sparseCount > 0 || len(l.denseCounts) > 0
-}
-
-func (l *labelSet) hasRow(row uint16) bool {
-	for _, counts := range l.denseCounts {
-		if counts[row] != 0 {
-			return true
+			l.rows.addRow(labelled.getRow())
 		}
 	}
-	return l.bitmap[row/64]>>(row%64)&1 != 0
+	return l.rowCount > 0
 }
 
-// appendRows appends the rows of bitmap in [first, end). first is a multiple of 64, and so is end unless it is the last.
-func (l *labelSet) appendRows(rows []uint16, first, end int) []uint16 {
+// appendRows appends a posting for each of the rows in [first, end). first is a multiple of 64, and so is end unless it is the last.
+func (l *labelSet) appendRows(postings []posting, s *segment, first, end int) []posting {
 	for index := first / 64; index < (end+63)/64; index++ {
-		for word := l.bitmap[index]; word != 0; word &= word - 1 {
-			rows = append(rows, uint16(64*index+bits.TrailingZeros64(word)))
+		for word := l.rows[index]; word != 0; word &= word - 1 {
+			row := 64*index + bits.TrailingZeros64(word)
+			postings = append(postings, newPosting(row, 0, s.lengths[row]))
 		}
 	}
-	return rows
+	return postings
 }
 
 // predicateMatcher evaluates a predicate on rows.

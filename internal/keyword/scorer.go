@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
@@ -66,13 +68,60 @@ func (c lengthCode) getWordCount() int {
 	return (16 + int(c)%16) << (int(c)/16 - 2)
 }
 
+// shareBits is the number of fractional bits of a share.
+const shareBits = 16
+
+// shareTables has the share of its maxPoints that a term adds to a row, for one average length. They are indexed by
+// posting.getShareIndex, and do not decrease with the count or increase with the length.
+type shareTables struct {
+	averageLength float32
+	// repeats is whole minus its value for a count of 1.
+	whole, repeats [1 << 16]uint16
+}
+
+// recentShareTables has room for the statistics of several definitions and clusters.
+var recentShareTables [8]atomic.Pointer[shareTables]
+
+func obtainShareTables(averageLength float32) *shareTables {
+	for index := range recentShareTables {
+		if tables := recentShareTables[index].Load(); tables != nil && tables.averageLength == averageLength {
+			return tables
+		}
+	}
+	tables := &shareTables{averageLength: averageLength}
+	for length := range math.MaxUint8 + 1 {
+		for count := 1; count <= maxOccurrenceCount; count++ {
+			index := newPosting(0, uint8(count), lengthCode(length)).getShareIndex()
+			tables.whole[index] = computeShare(averageLength, uint8(count), lengthCode(length))
+			tables.repeats[index] = tables.whole[index] - tables.getSingleShare(lengthCode(length))
+		}
+	}
+	recentShareTables[rand.IntN(len(recentShareTables))].Store(tables)
+	return tables
+}
+
+func (t *shareTables) getSingleShare(length lengthCode) uint16 {
+	return t.whole[newPosting(0, 1, length).getShareIndex()]
+}
+
+func computeShare(averageLength float32, count uint8, length lengthCode) uint16 {
+	slope := saturation * lengthInfluence / averageLength
+	// The conversion prevents a fused multiply-add, whose result would depend on the processor.
+	halfCount := float32(slope*float32(length.getWordCount())) + saturation*(1-lengthInfluence)
+	return uint16((1 << shareBits) * float32(count) / (float32(count) + halfCount))
+}
+
+// computePoints returns what a term adds, which is at least 1.
+func computePoints(maxPoints uint32, share uint16) uint32 {
+	return 1 + maxPoints*uint32(share)>>shareBits
+}
+
 // Scorer computes the scores of one query. It is immutable.
 type Scorer struct {
 	terms Terms
-	// maxPoints has what each term adds as its count approaches infinity.
-	maxPoints []float32
-	// halfCounts has, for each length, the count at which a term adds half of its maxPoints.
-	halfCounts [math.MaxUint8 + 1]float32
+	// maxPoints has what each term adds as its count approaches infinity. It is below 1<<16.
+	maxPoints     []uint32
+	averageLength float32
 }
 
 // NewScorer returns an error unless weights can be those of terms.
@@ -81,21 +130,11 @@ func NewScorer(terms Terms, weights Weights) (*Scorer, error) {
 	if len(weights.Terms) != len(terms) || slices.ContainsFunc(weights.Terms, isInvalid) || !(weights.AverageLength >= 1) {
 		return nil, fmt.Errorf("keyword: the weights %v are not those of %d terms", weights, len(terms))
 	}
-	s := &Scorer{terms: terms, maxPoints: make([]float32, len(terms))}
+	s := &Scorer{terms: terms, maxPoints: make([]uint32, len(terms)), averageLength: weights.AverageLength}
 	for index, weight := range weights.Terms {
-		s.maxPoints[index] = weight * ((saturation + 1) * pointsPerScore)
-	}
-	slope := saturation * lengthInfluence / weights.AverageLength
-	for code := range s.halfCounts {
-		// The conversion prevents a fused multiply-add, whose result would depend on the processor.
-		s.halfCounts[code] = float32(slope*float32(lengthCode(code).getWordCount())) + saturation*(1-lengthInfluence)
+		s.maxPoints[index] = uint32(weight * ((saturation + 1) * pointsPerScore))
 	}
 	return s, nil
-}
-
-// computePoints returns what count occurrences of a term add, which is at least 1.
-func (s *Scorer) computePoints(maxPoints float32, count uint8, length lengthCode) uint32 {
-	return 1 + uint32(maxPoints*float32(count)/(float32(count)+s.halfCounts[length]))
 }
 
 func convertPoints(points uint32) float32 { return float32(points) / pointsPerScore }
@@ -111,7 +150,8 @@ func (s *Scorer) ComputeScore(text []byte) float32 {
 	var points uint32
 	for index, count := range counts {
 		if count > 0 {
-			points += s.computePoints(s.maxPoints[index], uint8(min(count, maxOccurrenceCount)), encodeLength(wordCount))
+			share := computeShare(s.averageLength, uint8(min(count, maxOccurrenceCount)), encodeLength(wordCount))
+			points += computePoints(s.maxPoints[index], share)
 		}
 	}
 	return convertPoints(points)

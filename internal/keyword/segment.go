@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/hashindex"
 )
 
@@ -16,8 +17,9 @@ const (
 	maxSegmentRows = 1 << 16
 	// maxSegmentBytes keeps offsets within 32 bits, and bounds the work of one compaction.
 	maxSegmentBytes = 256 << 20
-	// A list of denseListLength postings also gets a table with the count of every row.
+	// A list of denseListLength postings also gets a denseList.
 	denseListLength = 2048
+	maxRepeatCount  = 2048
 	// boundCount is the number of counts for which a list knows its shortest document.
 	boundCount = 6
 
@@ -44,13 +46,16 @@ func (p posting) getRow() uint16        { return uint16(p >> 16) }
 func (p posting) getCount() uint8       { return uint8(p >> 8) }
 func (p posting) getLength() lengthCode { return lengthCode(p) }
 
+// getShareIndex returns the count and the length.
+func (p posting) getShareIndex() uint16 { return uint16(p) }
+
 // postingList locates the postings of one key. It has no pointer, so the garbage collector does not scan the lists.
 type postingList struct {
 	keyOffset uint32
 	start     uint32
 	length    uint32
 	capacity  uint32
-	// denseNumber is 0, or 1 more than an index of segment.denseCounts.
+	// denseNumber is 0, or 1 more than an index of segment.denseLists.
 	denseNumber uint32
 	keyBytes    uint16
 	// shortestLengths[i] is the complement of the least length with a count of i+1, or 0 if there is none. The last
@@ -58,6 +63,34 @@ type postingList struct {
 	shortestLengths [boundCount]lengthCode
 	maxCount        uint8
 }
+
+// rowBitmap is a set of the rows of a segment.
+type rowBitmap [maxSegmentRows / 64]uint64
+
+func (b *rowBitmap) addRow(row uint16) { b[row/64] |= 1 << (row % 64) }
+
+// getBit returns 1 for a member, and otherwise 0.
+func (b *rowBitmap) getBit(row uint16) uint32 { return uint32(b[row/64] >> (row % 64) & 1) }
+
+// denseList repeats a long list in forms that spare a search from reading it.
+type denseList struct {
+	// repeats has the postings with a count above 1. They are few, but would double the bound of the others.
+	repeats []posting
+	// rows has a bit for each row, and counts a byte.
+	rows   *rowBitmap
+	counts *[maxSegmentRows]uint8
+}
+
+func (d *denseList) addPosting(added posting) {
+	d.rows.addRow(added.getRow())
+	d.counts[added.getRow()] = added.getCount()
+	if added.getCount() > 1 && len(d.repeats) < maxRepeatCount {
+		d.repeats = append(d.repeats, added)
+	}
+}
+
+// hasAllRepeats is false if repeats is incomplete, because they are too many to be of use.
+func (d *denseList) hasAllRepeats() bool { return len(d.repeats) < maxRepeatCount }
 
 type row struct {
 	created uint64
@@ -75,13 +108,14 @@ type segment struct {
 	// mutex excludes searches while a row is added.
 	mutex sync.RWMutex
 	// dictionary maps the hash of a key to an index of lists. After a collision a key has the next free hash.
-	dictionary  hashindex.Table[uint32]
-	lists       []postingList
-	postings    []posting
-	denseCounts []*[maxSegmentRows]uint8
-	rows        []row
-	lengths     []lengthCode
-	blob        []byte
+	dictionary hashindex.Table[uint32]
+	lists      []postingList
+	postings   []posting
+	denseLists []*denseList
+	rows       []row
+	lengths    []lengthCode
+	maxLength  lengthCode
+	blob       []byte
 
 	// Index.mutex guards the remaining fields.
 	isPacked bool
@@ -96,7 +130,7 @@ func (s *segment) countBytes() int {
 	const dictionaryBytesPerList = 48
 	listBytes := cap(s.lists)*int(unsafe.Sizeof(postingList{})) + len(s.lists)*dictionaryBytesPerList
 	rowBytes := cap(s.rows)*int(unsafe.Sizeof(row{})) + cap(s.lengths) + cap(s.blob)
-	return listBytes + rowBytes + 4*cap(s.postings) + maxSegmentRows*len(s.denseCounts)
+	return listBytes + rowBytes + 4*cap(s.postings) + (maxSegmentRows*9/8+4*maxRepeatCount)*len(s.denseLists)
 }
 
 func (s *segment) isFull() bool {
@@ -131,6 +165,25 @@ func (s *segment) findList(key []byte, hash uint64) *postingList {
 	return nil
 }
 
+// prefetchLists overlaps the three dependent cache misses of each call of findList for keys.
+func (s *segment) prefetchLists(keys []dictionaryKey) {
+	for _, key := range keys {
+		s.dictionary.Prefetch(key.hash)
+	}
+	for _, key := range keys {
+		if index, exists := s.dictionary.Get(key.hash); exists {
+			arena.PrefetchValue(&s.lists[index])
+		}
+	}
+	for _, key := range keys {
+		if index, exists := s.dictionary.Get(key.hash); exists {
+			list := &s.lists[index]
+			arena.Prefetch(s.getKey(list))
+			arena.PrefetchValue(&s.postings[list.start])
+		}
+	}
+}
+
 // obtainList returns the index of the list of key, and adds that if it is missing.
 func (s *segment) obtainList(key []byte) uint32 {
 	index, freeHash, exists := s.probeDictionary(key, hashKey(key))
@@ -158,23 +211,23 @@ func (s *segment) appendPosting(list *postingList, added posting) {
 	*shortest = max(*shortest, ^min(added.getLength(), math.MaxUint8-1))
 	list.maxCount = max(list.maxCount, added.getCount())
 	if list.length == denseListLength {
-		counts := new([maxSegmentRows]uint8)
+		dense := &denseList{rows: new(rowBitmap), counts: new([maxSegmentRows]uint8)}
 		for _, earlier := range s.getPostings(list) {
-			counts[earlier.getRow()] = earlier.getCount()
+			dense.addPosting(earlier)
 		}
-		s.denseCounts = append(s.denseCounts, counts)
-		list.denseNumber = uint32(len(s.denseCounts))
+		s.denseLists = append(s.denseLists, dense)
+		list.denseNumber = uint32(len(s.denseLists))
 	} else if list.denseNumber != 0 {
-		s.denseCounts[list.denseNumber-1][added.getRow()] = added.getCount()
+		s.getDenseList(list).addPosting(added)
 	}
 }
 
-// getDenseCounts returns nil for a short list.
-func (s *segment) getDenseCounts(list *postingList) *[maxSegmentRows]uint8 {
+// getDenseList returns nil for a short list.
+func (s *segment) getDenseList(list *postingList) *denseList {
 	if list.denseNumber == 0 {
 		return nil
 	}
-	return s.denseCounts[list.denseNumber-1]
+	return s.denseLists[list.denseNumber-1]
 }
 
 // appendRow adds a row without its postings.
@@ -182,6 +235,7 @@ func (s *segment) appendRow(encoded []byte, length lengthCode, created, deleted 
 	s.rows = append(s.rows, row{created: created, offset: uint32(len(s.blob)), size: uint32(len(encoded))})
 	s.rows[len(s.rows)-1].deleted.Store(deleted)
 	s.lengths = append(s.lengths, length)
+	s.maxLength = max(s.maxLength, length)
 	s.blob = append(s.blob, encoded...)
 }
 
