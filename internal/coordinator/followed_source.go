@@ -36,6 +36,18 @@ type followedSource struct {
 	// laggingRanges are the generations up to head, from the published one on, at which the lag may have exceeded
 	// max_source_lag. They ascend and do not touch.
 	laggingRanges []generationRange
+	// markerHead is the first head that was read with the marker of progress.
+	markerHead uint64
+	// recovery is the latest end of a lag.
+	recovery sourceRecovery
+}
+
+// sourceRecovery is a pair of consecutive heads, of which the second has a marker that ends a lag. The generations
+// between them may have that marker too.
+type sourceRecovery struct {
+	previousHead, head uint64
+	// receiveTime is that of the read of head.
+	receiveTime time.Duration
 }
 
 // headRead is one read of the sequencer's head.
@@ -50,6 +62,11 @@ type headRead struct {
 
 // recordHead adds a read whose head has progress. It judges every generation since the previous read.
 func (s *followedSource) recordHead(progress *genpinv1.SourceProgress, read headRead, reads timeline) {
+	previousHead := s.head
+	wasLagging := s.progress != nil && s.exceedsMaxLag(read.receiveTime)
+	if progress.Marker != s.progress.GetMarker() {
+		s.markerHead = read.head
+	}
 	s.progress = progress
 	s.hasBeenUnreported = s.hasBeenUnreported || s.isUnreported()
 	s.advanceHead(read)
@@ -62,6 +79,8 @@ func (s *followedSource) recordHead(progress *genpinv1.SourceProgress, read head
 	// A generation counts as cut anew for as long as it is the head, so an idle cluster notices a stopped source too.
 	if s.exceedsMaxLag(read.receiveTime) {
 		s.addLaggingRange(read.head, read.head)
+	} else if wasLagging {
+		s.recovery = sourceRecovery{previousHead: previousHead, head: read.head, receiveTime: read.receiveTime}
 	}
 }
 
@@ -108,6 +127,20 @@ func (s *followedSource) isLaggingAt(generation uint64, now time.Duration) bool 
 	return slices.ContainsFunc(s.laggingRanges, func(r generationRange) bool {
 		return r.first <= generation && generation <= r.last
 	})
+}
+
+// findJudgedGeneration returns the newest generation up to limit that does not count as lagging only because its marker
+// is unknown. That verdict would be final, and fail the reads of a generation in which the source has caught up. A
+// recovery is awaited for at most markerWaitTimeout, because a replica may need a publication before it applies more.
+func (s *followedSource) findJudgedGeneration(limit uint64, now time.Duration) uint64 {
+	if limit > s.head && s.isLaggingAt(limit, now) {
+		return s.head
+	}
+	isInRecovery := s.recovery.previousHead < limit && limit < s.recovery.head
+	if isInRecovery && now-s.recovery.receiveTime < markerWaitTimeout {
+		return s.recovery.previousHead
+	}
+	return limit
 }
 
 // advance discards what concerns only generations below published.

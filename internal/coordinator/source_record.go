@@ -68,8 +68,8 @@ func (p *publisher) planSources(next record) record {
 	if tracker.hasOnlyOldest || len(tracker.sources) == 0 && !committed.sources.hasSources {
 		return next
 	}
-	if tracker.hasLearnedWriteSet && next.published > tracker.getHead() {
-		next.published = max(committed.published, p.outbox.findCompleteGeneration(next.published))
+	if judged := p.findJudgedGeneration(next.published); judged < next.published {
+		next.published = max(committed.published, p.outbox.findCompleteGeneration(judged))
 	}
 	committedLagging := committed.sources.decodeLagging()
 	isAwaitingMarker := p.isAwaitingMarker(next.published, committedLagging)
@@ -103,8 +103,24 @@ func (p *publisher) planSources(next record) record {
 	return next
 }
 
-// isAwaitingMarker reports whether a stream would begin to lag at generation, perhaps only because of an interruption
-// in the cluster. Delaying publication until the stream's next marker fails no read.
+// findJudgedGeneration returns the newest generation up to limit whose write sets are known, and that no stream's
+// followedSource.findJudgedGeneration excludes. While the head is unreadable, only the write sets count.
+func (p *publisher) findJudgedGeneration(limit uint64) uint64 {
+	tracker := &p.outbox.sources
+	if tracker.hasLearnedWriteSet {
+		limit = min(limit, tracker.getHead())
+	}
+	if tracker.hasReadGap(p.outbox.now) {
+		return limit
+	}
+	for _, source := range tracker.sources {
+		limit = source.findJudgedGeneration(limit, p.outbox.now)
+	}
+	return limit
+}
+
+// isAwaitingMarker reports whether a working stream would lag at generation, perhaps only because an interruption in the
+// cluster has delayed its marker, or the read that dates it. Delaying publication until its next marker fails no read.
 func (p *publisher) isAwaitingMarker(generation uint64, committedLagging *sourcelag.List) bool {
 	tracker := &p.outbox.sources
 	if !tracker.isRecovering(p.outbox.now) {
@@ -112,13 +128,14 @@ func (p *publisher) isAwaitingMarker(generation uint64, committedLagging *source
 	}
 	return slices.ContainsFunc(tracker.sources, func(source *followedSource) bool {
 		wasHealthy := !source.isUnreported() && !committedLagging.Contains(source.progress.Stream)
-		return wasHealthy && source.isLaggingAt(generation, p.outbox.now)
+		hasNewMarker := !source.isUnreported() && source.markerHead > p.announced.published
+		return (wasHealthy || hasNewMarker) && source.isLaggingAt(generation, p.outbox.now)
 	})
 }
 
 // needsHead reports whether planSources will wait for a read of the head before it publishes what a replica has.
 func (p *publisher) needsHead() bool {
-	return p.outbox.sources.hasLearnedWriteSet && p.newestDurable > p.outbox.head
+	return p.newestDurable > p.outbox.head && p.findJudgedGeneration(p.newestDurable) < p.newestDurable
 }
 
 // hasCommittedSources reports whether the committed record reflects the streams of a head at or above generation.
