@@ -58,6 +58,9 @@ func (r *recorder) recordRead(measured measuredRead, err error, isExpected bool)
 	}
 	interval.Reads.Add(latency)
 	isLocal := measured.read.Lease.Generation != 0 || measured.read.MaxStaleness > 0
+	if isLocal && len(r.siteReads) > 1 {
+		interval.GetLocalReads(measured.read.Site).Add(latency)
+	}
 	r.siteReads[measured.read.Site].Add(offset, latency, isLocal, measured.isStale)
 }
 

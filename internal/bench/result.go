@@ -55,6 +55,9 @@ type Second struct {
 	ReadP99Ms           float64 `json:"read_p99_ms"`
 	SlowestReadMs       float64 `json:"slowest_read_ms"`
 	SlowestVisibilityMs float64 `json:"slowest_visibility_ms"`
+	ScheduleLagP99Ms    float64 `json:"schedule_lag_p99_ms"`
+	// LocalReadP99Ms has a value for each site, in the order of the cluster file.
+	LocalReadP99Ms []float64 `json:"local_read_p99_ms,omitempty"`
 }
 
 // Result is the outcome of one step. docs/benchmarks.md describes every field. The long fields come first,
@@ -219,7 +222,12 @@ func (s *Step) addUsage(result *Result, share *workerResult, readCount int) {
 
 func describeSeconds(timeline *stats.Timeline, startTime time.Time) (seconds []Second) {
 	for i, interval := range timeline.Seconds {
+		var localReadP99Ms []float64
+		for site := range interval.LocalReads {
+			localReadP99Ms = append(localReadP99Ms, getQuantileMs(&interval.LocalReads[site], 0.99))
+		}
 		seconds = append(seconds, Second{
+			ScheduleLagP99Ms: getQuantileMs(&interval.ScheduleLag, 0.99), LocalReadP99Ms: localReadP99Ms,
 			UnixTime:  round(float64(startTime.UnixMilli())/1000 + float64(i)),
 			ReadCount: interval.Reads.GetFiniteCount(), EventCount: interval.EventCount, ErrorCount: interval.ErrorCount,
 			ReadP99Ms: getQuantileMs(&interval.Reads, 0.99), SlowestReadMs: stats.ToMilliseconds(interval.Reads.Max),

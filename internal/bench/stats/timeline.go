@@ -6,6 +6,8 @@ import "time"
 type Interval struct {
 	// Reads and Visibility count a failed operation as Infinite.
 	Reads, Visibility Histogram
+	// LocalReads has the leased and max_staleness reads of each site, in a cluster with several.
+	LocalReads []Histogram
 	// ScheduleLag is how late the generator sent each read. It is part of the read's latency.
 	ScheduleLag Histogram
 	// EventCount counts acknowledged events.
@@ -16,9 +18,20 @@ type Interval struct {
 	LongestReadGap time.Duration
 }
 
+// GetLocalReads returns the element of LocalReads for the site with this index, which it adds if necessary.
+func (i *Interval) GetLocalReads(site int) *Histogram {
+	for len(i.LocalReads) <= site {
+		i.LocalReads = append(i.LocalReads, Histogram{})
+	}
+	return &i.LocalReads[site]
+}
+
 // Merge adds the operations of other.
 func (i *Interval) Merge(other *Interval) {
 	i.Reads.Merge(&other.Reads)
+	for site := range other.LocalReads {
+		i.GetLocalReads(site).Merge(&other.LocalReads[site])
+	}
 	i.Visibility.Merge(&other.Visibility)
 	i.ScheduleLag.Merge(&other.ScheduleLag)
 	i.EventCount += other.EventCount
