@@ -65,6 +65,20 @@ func planChanges(config *cluster.Config, site string, members membership.Cluster
 	return changes, nil
 }
 
+// deferGateways moves the additions of gateways to last, unless no other site has a gateway to serve meanwhile.
+func deferGateways(changes []memberChange, site string, members membership.Cluster) (first, last []memberChange) {
+	isRemote := func(gateway membership.Member) bool { return gateway.Site != site }
+	hasRemoteGateway := slices.ContainsFunc(members.ListGateways(), isRemote)
+	for _, change := range changes {
+		if hasRemoteGateway && change.IsGateway && change.Add.Name != "" {
+			last = append(last, change)
+		} else {
+			first = append(first, change)
+		}
+	}
+	return first, last
+}
+
 // checkName refuses a name that the cluster has retired or knows at another address. An outdated file has those.
 func checkName(spec *cluster.Node, members membership.Cluster) error {
 	known := members.FindNode(spec.Name)

@@ -47,6 +47,21 @@ func describeChanges(changes []memberChange) (descriptions []string) {
 	return descriptions
 }
 
+func TestGatewaysAreAddedLastUnlessNoOtherSiteHasOne(t *testing.T) {
+	config, members := newCluster(t)
+	renameNodes(config, "outbox-1", "gateway-1")
+	changes, err := planChanges(config, lostSite, members, isAlwaysLost)
+	require.NoError(t, err)
+	first, last := deferGateways(changes, lostSite, members)
+	require.Equal(t, []string{"+outbox-1-new -outbox-1", "+ -gateway-1"}, describeChanges(first))
+	require.Equal(t, []string{"+gateway-1-new -"}, describeChanges(last))
+
+	members.ConfiguredGateways = members.ConfiguredGateways[1:2]
+	first, last = deferGateways(changes, lostSite, members)
+	require.Equal(t, changes, first)
+	require.Empty(t, last)
+}
+
 func TestPlanResumesAfterEachChangeAndRefusesTheOutdatedFile(t *testing.T) {
 	config, members := newCluster(t)
 	changes, err := planChanges(config, lostSite, members, isAlwaysLost)

@@ -12,11 +12,11 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-// waitForNodes returns the first status in which every node that Config has at Site works.
-func (r *rebuild) waitForNodes(ctx context.Context) (*genpinv1.ClusterStatus, error) {
+// waitForNodes returns the first status in which the members at Site are active, and nodes work.
+func (r *rebuild) waitForNodes(ctx context.Context, nodes []*cluster.Node) (*genpinv1.ClusterStatus, error) {
 	var pending []string
 	for logTime := time.Now(); ; {
-		status, polled := r.listPending(ctx)
+		status, polled := r.listPending(ctx, nodes)
 		if len(polled) == 0 {
 			return status, nil
 		}
@@ -35,7 +35,8 @@ func (r *rebuild) waitForNodes(ctx context.Context) (*genpinv1.ClusterStatus, er
 }
 
 // listPending describes what the site still lacks.
-func (r *rebuild) listPending(ctx context.Context) (status *genpinv1.ClusterStatus, pending []string) {
+func (r *rebuild) listPending(ctx context.Context, nodes []*cluster.Node,
+) (status *genpinv1.ClusterStatus, pending []string) {
 	if err := r.dialer.RefreshMembers(ctx); err != nil {
 		return nil, []string{err.Error()}
 	}
@@ -48,7 +49,7 @@ func (r *rebuild) listPending(ctx context.Context) (status *genpinv1.ClusterStat
 			pending = append(pending, fmt.Sprintf("%s is %s", member.Name, member.State))
 		}
 	}
-	for _, spec := range r.Config.ListSiteNodes(r.Site) {
+	for _, spec := range nodes {
 		if spec.Role == cluster.RoleStore {
 			pending = append(pending, describeHost(spec.Name, status.FindLeader())...)
 		}
@@ -56,7 +57,7 @@ func (r *rebuild) listPending(ctx context.Context) (status *genpinv1.ClusterStat
 	if len(pending) > 0 {
 		return status, pending
 	}
-	for _, spec := range r.Config.ListSiteNodes(r.Site) {
+	for _, spec := range nodes {
 		if isServing, _ := checkHealth(ctx, r.fileDialer, spec.Name, spec.Address); !isServing {
 			return status, []string{spec.Name + " does not pass its health check"}
 		}

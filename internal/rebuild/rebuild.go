@@ -3,9 +3,11 @@
 // The new nodes copy their data by themselves. A rebuild only changes the records of the cluster, and waits:
 //
 //  1. It drains the lost hosts, while the coordinator leader still has them in its cluster file.
-//  2. It replaces each lost outbox node, coordinator and gateway in the membership.
-//  3. It waits until the new members vote, the new hosts serve their shards and the new gateways are healthy.
-//  4. It repeats step 1, which the leader refuses at first for the last replica of a shard.
+//  2. It replaces each lost outbox node and coordinator in the membership, and removes the lost gateways.
+//  3. It waits until the new members vote and the new hosts serve their shards.
+//  4. It adds the new gateways, and waits until they are healthy. Clients that learned of them earlier would pay a round
+//     trip to another site for each step of a read, instead of one for the whole read.
+//  5. It repeats step 1, which the leader refuses at first for the last replica of a shard.
 //
 // It keeps no state, and each step is idempotent, so repeating it resumes it. It removes no node that answers.
 package rebuild
@@ -86,16 +88,32 @@ func RebuildSite(ctx context.Context, options Options) (status *genpinv1.Cluster
 	if err := r.drainLostHosts(ctx); err != nil {
 		r.Logger.Warn("a lost host is drained once the new ones serve", "error", err)
 	}
-	for _, change := range changes {
-		r.Logger.Info("changing the members", "add", change.Add.Name, "remove", change.Remove)
-		if err := r.dialer.ChangeMembers(ctx, change.viewIndex, change.Change); err != nil {
-			return nil, err
-		}
+	firstChanges, lastChanges := deferGateways(changes, r.Site, r.dialer.GetMembers())
+	if err := r.applyChanges(ctx, firstChanges); err != nil {
+		return nil, err
 	}
-	if status, err = r.waitForNodes(ctx); err != nil {
+	nodes := r.Config.ListSiteNodes(r.Site)
+	isGateway := func(spec *cluster.Node) bool { return spec.Role == cluster.RoleGateway }
+	if _, err = r.waitForNodes(ctx, slices.DeleteFunc(slices.Clone(nodes), isGateway)); err != nil {
+		return nil, err
+	}
+	if err := r.applyChanges(ctx, lastChanges); err != nil {
+		return nil, err
+	}
+	if status, err = r.waitForNodes(ctx, nodes); err != nil {
 		return nil, err
 	}
 	return status, r.drainLostHosts(ctx)
+}
+
+func (r *rebuild) applyChanges(ctx context.Context, changes []memberChange) error {
+	for _, change := range changes {
+		r.Logger.Info("changing the members", "add", change.Add.Name, "remove", change.Remove)
+		if err := r.dialer.ChangeMembers(ctx, change.viewIndex, change.Change); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // listOtherNodes returns the outbox nodes, coordinators and gateways that Config has at the other sites.
