@@ -1,5 +1,6 @@
 """Tests of the preference for the nearest site, and of a client's max_staleness."""
 
+import math
 import socket
 import subprocess
 import time
@@ -9,7 +10,7 @@ from typing import Any
 
 import pytest
 from conftest import run_cluster
-from faults import pause_nodes
+from faults import Proxy, pause_nodes
 
 import genpin
 from genpin._call import Call
@@ -115,6 +116,27 @@ def test_client_locates_the_gateways_and_keeps_its_tokens_at_another_site(sites:
             with pause_nodes(sites, paused):
                 assert snapshot.get_context(walk=walk).generation == pinned
                 assert session.get_context(walk=walk).generation >= pinned
+
+
+def test_producer_leaves_a_node_that_another_site_does_not_name_as_the_leader(
+    sites: dict[str, Any], monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The deposed leader is a proxy that never answers. Neither a hedge nor the timeout of a ping leaves it here."""
+    monkeypatch.setattr("genpin._multiplexer.PING_TIMEOUT_SECONDS", 1000)
+    with genpin.Client(sites["gateway_addresses"], timeout=30) as client:
+        producer = client.open_producer("deposed-leader")
+        assert client._cluster._outbox is not None
+        addresses = [endpoint.address for endpoint in client._cluster._outbox.endpoints]
+        with Proxy(addresses[0]) as proxy:
+            pool = EndpointPool([proxy.address, *addresses], 1000)
+            pool.next_survey_time = math.inf
+            for index, endpoint in enumerate(pool.endpoints):
+                endpoint.site = f"site-{index}"
+            client._cluster._outbox = pool
+            producer._state._leader_address = proxy.address
+            proxy.silent_connection_count = 1000
+            assert producer.append([genpin.put_node("deposed-leader", "t")]).generation > 0
+            assert proxy.connection_count > 0
 
 
 def test_client_learns_of_a_gateway_that_joins(binary: Path, tmp_path: Path) -> None:

@@ -35,6 +35,11 @@ class Call:
         self.preferred = preferred
         self.is_local = False
         """Whether this is a read with a lease or a max_staleness."""
+        self.stream = ""
+        """The stream of a producer's append."""
+        self.leader_check_time = math.inf
+        """When to ask another site for the leader of stream."""
+        self.end_time = 0.0
         self.outcome: bytes | GenpinError | None = None
         """The encoded response or the error, once the call has ended."""
         self.on_end: Callable[[], object] | None = None
@@ -75,6 +80,19 @@ class Call:
     def record_upload_progress(self, now: float) -> None:
         """Postpone the next hedge, which would share a slow link with the request that is still being sent."""
         self.wake_time = min(max(self.wake_time, now + self.pool.get_late_seconds(now)), self.deadline)
+
+    def list_awaited(self) -> list[Endpoint]:
+        """Return the servers that owe a result."""
+        return list(self._awaited)
+
+    def handle_leader(self, address: str, now: float) -> Endpoint | None:
+        """Take the address of the stream's leader. It gets an attempt unless it has had one."""
+        leader = next((endpoint for endpoint in self.pool.endpoints if endpoint.address == address), None)
+        if leader is None or leader in self._awaited + self._failed or not self._has_time_for_attempt(now):
+            return None
+        for endpoint in self._awaited:
+            endpoint.avoid(now)
+        return self._add_attempt(leader, now)
 
     def _has_time_for_attempt(self, now: float) -> bool:
         """An attempt that expires at once would only replace the cause of the failure by its own timeout."""

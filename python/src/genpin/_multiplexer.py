@@ -10,6 +10,7 @@ from genpin._discovery import OutboxPool
 from genpin._endpoints import Endpoint
 from genpin._errors import GenpinError, convert_error, new_closed_error, new_connection_error
 from genpin._frames import APPEND_METHOD, READ_METHOD
+from genpin._leader_check import LEADER_CHECK_DELAY_SECONDS, create_leader_check, get_leader_address
 from genpin._sites import advance_survey, maybe_start_survey
 from genpin._throttle import Throttle
 
@@ -123,6 +124,9 @@ class Multiplexer:
             for link in self._links.values():
                 if link.method == APPEND_METHOD and self._find_predecessor(link, call):
                     call.preferred = link.endpoint.address
+        if call.stream:
+            call.leader_check_time = now + LEADER_CHECK_DELAY_SECONDS
+            self.wake_time = min(self.wake_time, call.leader_check_time)
         endpoint = call.start(now)
         self._advance_call(call, endpoint, now)
         if is_read and endpoint is not None and (probed := call.pool.pick_probe(now, endpoint)):
@@ -136,6 +140,7 @@ class Multiplexer:
         """Carry out what call has just decided."""
         if call.outcome is not None:
             self._calls.discard(call)
+            call.end_time = now
             if call.on_end is not None:
                 call.on_end()
             return
@@ -194,6 +199,20 @@ class Multiplexer:
         advance_survey(call.pool, now)
         if isinstance(call.pool, OutboxPool) and (refresh_call := call.pool.create_refresh_call(now)):
             self.start_call(refresh_call, now)
+
+    def _check_leader(self, append: Call, now: float) -> None:
+        """Send a late append to its stream's leader too, if that has changed."""
+        check = create_leader_check(append, now)
+        if check is None:
+            return
+
+        def follow_leader() -> None:
+            if append in self._calls:
+                leader = append.handle_leader(get_leader_address(check), check.end_time)
+                self._advance_call(append, leader, check.end_time)
+
+        check.on_end = follow_leader
+        self.start_call(check, now)
 
     def flush(self, now: float) -> None:
         """Send the queued attempts."""
@@ -327,7 +346,9 @@ class Multiplexer:
         for call in [call for call in self._calls if call.wake_time <= poll_time]:
             self._advance_call(call, call.handle_time(now), now)
             self._refresh_addresses(call, now)
-        wake_times = [call.wake_time for call in self._calls]
+        for call in [call for call in self._calls if call.leader_check_time <= poll_time]:
+            self._check_leader(call, now)
+        wake_times = [min(call.wake_time, call.leader_check_time) for call in self._calls]
         wake_times += [link.get_silence_deadline() for link in self._links.values()]
         self.wake_time = max(min(wake_times, default=math.inf), now + _TIMER_RESOLUTION_SECONDS)
 

@@ -25,7 +25,7 @@ from genpin._results import Context, Document, Receipt, decode_context, decode_d
 from genpin._rows import GroupDecoder
 from genpin._tokens import SessionTokens
 from genpin._values import convert_seconds, list_strings
-from genpin.v1 import common_pb2, read_pb2
+from genpin.v1 import append_pb2, common_pb2, read_pb2
 
 Result = TypeVar("Result")
 Response = TypeVar("Response", bound=Message)
@@ -170,7 +170,10 @@ class Cluster:
                 ENDPOINTS_METHOD, read_pb2.GetEndpointsRequest(), read_pb2.Endpoints, deadline
             )
             self._outbox = OutboxPool(endpoints.outbox_addresses, _OUTBOX_LATE_SECONDS, self._gateways)
-        return Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
+        call = Call(self._outbox, f"/genpin.v1.AppendService/{method}", encoded, deadline, preferred)
+        if isinstance(request, append_pb2.AppendRequest):
+            call.stream = request.stream
+        return call
 
     def _read_with_bodies(
         self, request: read_pb2.GetContextRequest, deadline: float
