@@ -54,8 +54,12 @@ The whole-cluster scenarios of the first two show the missing wait, not the loss
 - No member is demoted before format version 4. A cluster that is upgraded while a member is lost has no pairing any more, and needs that member or `skip-member`.
 - A leaving leader does not hand over to an impaired member, so its removal waits for a healthy one.
 - Old disks on all voters of an old configuration, with old views, begin a Raft epoch of their own if they reach no other role at their start. They expose nothing, but their logs are then in conflict with the group's, and must be erased.
-  Until such an outbox node hears another node, it answers its clients with `HISTORY_MISMATCH` if the archive is ahead of it, which ends a producer. The audit counts that as a violation of its rule for errors, so the scenario runs without it.
-  Waiting for the other role without a timeout would avoid both, but would make every sole member depend on it before it opens its log.
+  Waiting for the other role without a timeout would avoid that, but would make every sole member depend on it before it opens its log.
+
+## When a demotion is complete
+
+Status showed a member that was down only as unreachable, and `non_voters` has it from the first of the two entries. The record check restarted the others in between, and found K25.
+Each member now reports the non-voters of its settled configuration, and status says that a demotion is complete once every peer does so in every group. The leader's word would not do: a follower that has not learned of the commit still waits.
 
 ## A skip was forgotten by a repeated recovery
 

@@ -81,6 +81,9 @@ func findGroupDefects(view membership.View, groupsByNode map[string][]*genpinv1.
 			}
 		}
 	}
+	for node := range absences {
+		absences[node] += describeDemotion(node, view, groupsByNode)
+	}
 	for _, leader := range leaders {
 		for _, node := range leader.GetNonVoters() {
 			if absences[node] == "" {
@@ -95,6 +98,27 @@ func findGroupDefects(view membership.View, groupsByNode map[string][]*genpinv1.
 	}
 	slices.Sort(hazards)
 	return absences, slices.Compact(hazards)
+}
+
+// describeDemotion returns a suffix for the absence of node, or "" if it votes in every group. A demotion is complete
+// once every serving peer has settled it in every group. Until then a peer that restarts may wait for node.
+func describeDemotion(node string, view membership.View, groupsByNode map[string][]*genpinv1.GroupStatus) string {
+	hasBegun := false
+	isComplete := true
+	for _, peer := range view.ListPeerNames(node) {
+		for _, group := range groupsByNode[peer] {
+			hasBegun = hasBegun || slices.Contains(group.NonVoters, node)
+			isComplete = isComplete && (group.IsRecovering || slices.Contains(group.SettledNonVoters, node))
+		}
+	}
+	switch {
+	case !hasBegun:
+		return ""
+	case isComplete:
+		return " and its demotion is complete"
+	default:
+		return " and its demotion is in progress"
+	}
 }
 
 func computeRedundancy(name string, view membership.View, groupsByNode map[string][]*genpinv1.GroupStatus) *genpinv1.Redundancy {

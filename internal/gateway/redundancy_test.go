@@ -32,6 +32,21 @@ func TestRedundancy(t *testing.T) {
 		"all serve, but one is demoted": {
 			3, func(g groups) { g["a"][0].NonVoters = []string{"b"} }, 0, []string{"b is demoted"},
 		},
+		"demoted in one group": {3, func(g groups) {
+			delete(g, "c")
+			for _, node := range []string{"a", "b"} {
+				g[node][0].NonVoters = []string{"c"}
+				g[node][0].SettledNonVoters = []string{"c"}
+			}
+		}, 0, []string{"c is unreachable and its demotion is in progress"}},
+		"demotion unsettled at a follower": {3, func(g groups) {
+			delete(g, "c")
+			for index := range g["a"] {
+				g["a"][index].NonVoters = []string{"c"}
+				g["a"][index].SettledNonVoters = []string{"c"}
+				g["b"][index].NonVoters = []string{"c"}
+			}
+		}, 0, []string{"c is unreachable and its demotion is in progress"}},
 		"no leader": {3, func(g groups) { g["a"][1].IsLeader = false }, 0, []string{"bulk has no leader"}},
 		"deposed leader": {3, func(g groups) {
 			g["b"][0] = &genpinv1.GroupStatus{Name: "sequencer", IsLeader: true, Term: 1, UnheardMembers: []string{"a", "c"}}

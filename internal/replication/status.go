@@ -99,6 +99,9 @@ func (g *Group) GetStatus() Status {
 	if m.isServing() {
 		status.NonVoters = g.host.listNames(m.configuration.learners.listIDs())
 	}
+	if settled := m.getSettledConfiguration(); settled != nil {
+		status.SettledNonVoters = g.host.listNames((m.configuration.learners &^ settled.voters).listIDs())
+	}
 	if m.election.isLeader {
 		status.Unheard = g.host.listNames(slices.DeleteFunc(slices.Clone(m.peerIDs), m.isResponsive))
 	}
@@ -132,6 +135,6 @@ func NewGroupStatus(name string, status Status) *genpinv1.GroupStatus {
 	return &genpinv1.GroupStatus{
 		Name: name, IsLeader: status.IsLeader, Term: status.Term, AppliedIndex: status.AppliedIndex,
 		IsRecovering: !status.Serving, AwaitedMembers: status.WaitingFor, RecoveryBlocker: status.Blocker,
-		NonVoters: status.NonVoters, UnheardMembers: status.Unheard,
+		NonVoters: status.NonVoters, SettledNonVoters: status.SettledNonVoters, UnheardMembers: status.Unheard,
 	}
 }

@@ -2,7 +2,9 @@ package simulation_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -36,5 +38,22 @@ func TestSetSurvivesAFailureAsSoonAsTheStatusSaysSo(t *testing.T) {
 		})
 		c.Kill("outbox-0")
 		c.WaitForOutput("append -", `{"put_node": {"id": "a", "type": "t"}}`, "")
+	})
+}
+
+func TestOthersCanRestartAsSoonAsTheStatusShowsACompleteDemotion(t *testing.T) {
+	runLostMemberScenario(t, 3, func(c *lostMemberCluster) {
+		c.requireService()
+		c.kill(listIndexed(0)...)
+		c.WaitUntil(simulation.RecoveryTimeout, func(context.Context) error {
+			output, err := c.RunCommand("status", "")
+			if strings.Count(output, "-0 is unreachable and its demotion is complete") != len(raftRoles) {
+				return errors.Join(err, errors.New(output))
+			}
+			return nil
+		})
+		c.kill(listIndexed(1, 2)...)
+		c.Start(listIndexed(1, 2)...)
+		c.requireService()
 	})
 }

@@ -1417,8 +1417,10 @@ type GroupStatus struct {
 	NonVoters []string `protobuf:"bytes,9,rep,name=non_voters,json=nonVoters,proto3" json:"non_voters,omitempty"`
 	// Set by a leader: the members that have not answered it within an election timeout.
 	UnheardMembers []string `protobuf:"bytes,10,rep,name=unheard_members,json=unheardMembers,proto3" json:"unheard_members,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Those of non_voters that this member would not wait for after a restart.
+	SettledNonVoters []string `protobuf:"bytes,11,rep,name=settled_non_voters,json=settledNonVoters,proto3" json:"settled_non_voters,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupStatus) Reset() {
@@ -1517,6 +1519,13 @@ func (x *GroupStatus) GetNonVoters() []string {
 func (x *GroupStatus) GetUnheardMembers() []string {
 	if x != nil {
 		return x.UnheardMembers
+	}
+	return nil
+}
+
+func (x *GroupStatus) GetSettledNonVoters() []string {
+	if x != nil {
+		return x.SettledNonVoters
 	}
 	return nil
 }
@@ -1647,7 +1656,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0ferasure_blocker\x183 \x01(\tR\x0eerasureBlocker\x1aB\n" +
 	"\x14UpgradeBlockersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd1\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xff\x02\n" +
 	"\vGroupStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -1660,7 +1669,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\n" +
 	"non_voters\x18\t \x03(\tR\tnonVoters\x12'\n" +
 	"\x0funheard_members\x18\n" +
-	" \x03(\tR\x0eunheardMembers2_\n" +
+	" \x03(\tR\x0eunheardMembers\x12,\n" +
+	"\x12settled_non_voters\x18\v \x03(\tR\x10settledNonVoters2_\n" +
 	"\x13SubscriptionService\x12H\n" +
 	"\tSubscribe\x12\x1b.genpin.v1.SubscribeRequest\x1a\x1c.genpin.v1.SubscribeResponse0\x012\xce\x03\n" +
 	"\rOutboxService\x12C\n" +
