@@ -26,7 +26,8 @@ Members notice a site's return up to a second apart, which would move the leader
 counts only after 2 s. That delayed the move after a second fault: with cuts back to back on real processes, an append took
 2.0 s. A leader that has just lost a site therefore compares without that delay.
 
-The limit: a file without sites still has K487, and so does a site that is cut from every member that can lead.
+Without sites, the same comparison applies to single gateways. A coordinator reported one link for all gateways together, and now one for each. The leader hands over to a member that hears
+more of them, 1.1 s after the cut. A gateway that is down is silent for every member, and moves nothing. The limit: if each coordinator is cut from another gateway, one of those gateways confirms nothing.
 
 ## Where the leaders are
 
@@ -65,13 +66,16 @@ follower from deposing a leader alone. The same run then paused publication for 
 
 Producers then still waited at the old leader, which took their bytes and answered probes: the slowest append took 1.4, 1.9 and
 2.1 s. The Go producer now asks another site for the leader after 400 ms without a receipt, which gave 1.2, 1.5 and 1.7 s. All
-these runs had 12,000 events/s and a link of 3 Mbit/s, on a busy machine. The Python producer still waits for the old leader's refusal.
+these runs had 12,000 events/s and a link of 3 Mbit/s, on a busy machine. The Python producer does the same; that has a test, but no measurement behind a saturated link.
 
 ## Lag
 
 The two existing limits became the two scales: 8 ms against the median at the same site, and 100 ms plus the site's round
 trip against the newest replica anywhere. A rule by site alone was rejected, because one paused host would then have made
 its whole site read remotely.
+
+A site with only store hosts had no distance, because nodes probe only members and gateways. The coordinator leader now probes one of its connected hosts. That is no part of the leader's
+reach: only a leader knows the hosts, so it would always seem to reach one site more than its followers.
 
 Sites beyond 100 ms are not awaited. Otherwise a link that stays slow becomes distance after a minute, and holds everyone back.
 

@@ -12,6 +12,8 @@ import (
 type confirmStream struct {
 	gateway                string
 	requestID, confirmedID atomic.Uint64
+	// checkedID is requestID at the last call of listActiveGateways.
+	checkedID uint64
 }
 
 // gatewayRegistry is the set of open Confirm calls. The zero value is ready for use.
@@ -34,6 +36,19 @@ func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1
 	stream.requestID.Store(request.Id)
 	stream.confirmedID.Store(request.ConfirmedId)
 	r.silentCheckCount.Store(0)
+}
+
+// listActiveGateways returns the gateways that have sent a request since the previous call, which must have returned.
+func (r *gatewayRegistry) listActiveGateways() map[string]bool {
+	isActive := map[string]bool{}
+	for key := range r.streams.Range {
+		stream := key.(*confirmStream)
+		if requestID := stream.requestID.Load(); requestID != stream.checkedID {
+			stream.checkedID = requestID
+			isActive[stream.gateway] = true
+		}
+	}
+	return isActive
 }
 
 func (r *gatewayRegistry) removeStream(stream *confirmStream, now time.Duration) {

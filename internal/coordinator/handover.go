@@ -53,20 +53,25 @@ func (b *shardBackoff) recordHandover(term uint64) {
 	}
 }
 
-// reportFitness reports whether this member reaches the outbox and the gateways. Only a leader learns which shards it
+// reportFitness reports whether this member reaches the outbox and each gateway. Only a leader learns which shards it
 // hears, so that is no part of its fitness: it prefers a member that is being called by a node which it does not hear.
 // See journal/leadership-handover.md.
 func (c *coordinator) reportFitness(ctx context.Context, host *replication.Host) error {
 	var candidate string
 	var checkCount int
 	var backoff shardBackoff
+	var gateways gatewayLinks
 	c.gateways.silentCheckCount.Store(gatewaySilenceCheckCount)
 	for wait.SleepAligned(ctx, handoverCheckInterval) == nil {
 		c.callers.removeOldCallers()
 		c.gateways.silentCheckCount.Add(1)
 		var links policy.Links
+		// A member of release 1f8b8a7 reports no link to a single gateway, and would seem to be the fitter.
+		if c.node.CanChangeMembers() {
+			links = gateways.checkLinks(c.node.GetMembers().ListGateways(), c.gateways.listActiveGateways())
+		}
 		if c.areGatewaysSilent() {
-			links.AddCutLink(0)
+			links.AddCutLink(allGatewaysLink)
 		}
 		host.SetLinks(links, c.node.Timing.Extend(maxGatewayReportAge, 1))
 		host.SetImpaired(c.isIsolatedFromOutbox())

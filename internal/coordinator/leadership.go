@@ -102,7 +102,7 @@ func (c *coordinator) applyTimeouts(ctx context.Context, l *leadership) {
 	for wait.SleepAligned(ctx, timeoutResolution) == nil {
 		c.mutex.Lock()
 		now := c.getTime()
-		l.publisher.setRoundTrips(c.node.Sites.GetRoundTrip)
+		l.publisher.setRoundTrips(c.node.Sites.GetHostRoundTrip)
 		l.publisher.advanceTime(now)
 		l.publisher.advanceMoves(c.stateMachine.getPlacement(), now)
 		l.refreshAnnouncement(now)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 const (
@@ -53,10 +54,22 @@ func (p *progress) findOrAddSite(name string) *site {
 	return p.sites[name]
 }
 
-// setRoundTrips records the leader's distance to each site.
-func (p *progress) setRoundTrips(getRoundTrip func(site string) time.Duration) {
-	for name, s := range p.sites {
-		s.roundTrip = getRoundTrip(name)
+// setRoundTrips records the leader's distance to each site that has a connected host. It names the same host to
+// getRoundTrip for as long as it can, because the first probe of a connection is slow.
+func (p *progress) setRoundTrips(getRoundTrip func(host membership.Member) time.Duration) {
+	for _, s := range p.sites {
+		if s.name == "" {
+			continue
+		}
+		var first *genpinv1.ReplicaIdentity
+		for _, h := range p.hosts {
+			if h.isConnected && h.identity.Site == s.name && (first == nil || h.identity.Node < first.Node) {
+				first = h.identity
+			}
+		}
+		if first != nil {
+			s.roundTrip = getRoundTrip(membership.Member{Name: first.Node, Address: first.Address, Site: s.name})
+		}
 	}
 }
 

@@ -37,10 +37,22 @@ type SiteMonitor struct {
 
 	mutex      sync.Mutex
 	linkBySite map[string]*timing.SiteLink
+	// hostSites has the sites of GetHostRoundTrip that were not in linkBySite. They are no part of a Reach, because only
+	// a leader learns of them.
+	hostSites map[string]*hostSite
+}
+
+// hostSite is a site whose only known nodes are store hosts.
+type hostSite struct {
+	link     timing.SiteLink
+	target   membership.Member
+	isProbed bool
 }
 
 func newSiteMonitor(n *Node) *SiteMonitor {
-	return &SiteMonitor{node: n, getTime: wait.StartClock(), linkBySite: map[string]*timing.SiteLink{}}
+	return &SiteMonitor{
+		node: n, getTime: wait.StartClock(), linkBySite: map[string]*timing.SiteLink{}, hostSites: map[string]*hostSite{},
+	}
 }
 
 // GetRoundTrip returns the round trip to site without load. It is 0 for the node's own site, and until site has answered.
@@ -51,6 +63,22 @@ func (m *SiteMonitor) GetRoundTrip(site string) time.Duration {
 		return link.GetRoundTrip()
 	}
 	return 0
+}
+
+// GetHostRoundTrip is GetRoundTrip for the site of a running store host. If that site has no member or gateway, the
+// monitor probes host from now on.
+func (m *SiteMonitor) GetHostRoundTrip(host membership.Member) time.Duration {
+	isAtSite := func(target membership.Member) bool { return target.Site == host.Site }
+	if host.Site == m.node.Spec.Site || slices.ContainsFunc(m.listTargets(), isAtSite) {
+		return m.GetRoundTrip(host.Site)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.hostSites[host.Site] == nil {
+		m.hostSites[host.Site] = &hostSite{}
+	}
+	m.hostSites[host.Site].target = host
+	return m.hostSites[host.Site].link.GetRoundTrip()
 }
 
 // GetReach returns the position of this node as a member of view.
@@ -120,40 +148,67 @@ func (m *SiteMonitor) run(ctx context.Context) {
 	defer probers.Wait()
 	for ctx.Err() == nil {
 		for _, target := range m.listTargets() {
-			if !m.addSite(target.Site, interval) {
+			link := m.addSite(target.Site, interval)
+			if link == nil {
 				continue
 			}
+			listTargets := func() []membership.Member {
+				return slices.DeleteFunc(m.listTargets(), func(other membership.Member) bool { return other.Site != target.Site })
+			}
 			for index := range targetCount {
-				probers.Go(func() { m.probeSite(ctx, target.Site, index, interval) })
+				probers.Go(func() { m.probeSite(ctx, link, listTargets, index) })
 			}
 		}
+		m.probeHostSites(ctx, &probers)
 		_ = wait.SleepAligned(ctx, max(siteDiscoveryInterval, interval))
 	}
 }
 
-// addSite reports whether site is new.
-func (m *SiteMonitor) addSite(site string, interval time.Duration) bool {
+// probeHostSites starts a prober for each new element of hostSites.
+func (m *SiteMonitor) probeHostSites(ctx context.Context, probers *sync.WaitGroup) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, site := range m.hostSites {
+		if site.isProbed {
+			continue
+		}
+		site.isProbed = true
+		site.link.ProbeInterval = otherProbeInterval
+		listTargets := func() []membership.Member {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			return []membership.Member{site.target}
+		}
+		probers.Go(func() { m.probeSite(ctx, &site.link, listTargets, 0) })
+	}
+}
+
+// addSite returns the link to site, or nil unless that is new.
+func (m *SiteMonitor) addSite(site string, interval time.Duration) *timing.SiteLink {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.linkBySite[site] != nil {
-		return false
+		return nil
 	}
 	m.linkBySite[site] = &timing.SiteLink{ProbeInterval: interval}
-	return true
+	return m.linkBySite[site]
 }
 
-// probeSite probes the node of site with targetIndex for as long as that answers, and then another.
-func (m *SiteMonitor) probeSite(ctx context.Context, site string, targetIndex int, interval time.Duration) {
+// probeSite probes the target with targetIndex for as long as that answers, and then another.
+func (m *SiteMonitor) probeSite(
+	ctx context.Context, link *timing.SiteLink, listTargets func() []membership.Member, targetIndex int,
+) {
+	interval := link.ProbeInterval
 	for answerCount := 0; ctx.Err() == nil; {
 		delay := interval
 		if answerCount < initialProbeCount {
 			delay = memberProbeInterval
 		}
 		due := wait.AfterAligned(delay)
-		targets := slices.DeleteFunc(m.listTargets(), func(target membership.Member) bool { return target.Site != site })
+		targets := listTargets()
 		sendTime := m.getTime()
 		if len(targets) > 0 && m.probeNode(ctx, targets[targetIndex%len(targets)]) == nil {
-			m.recordAnswer(site, sendTime)
+			m.recordAnswer(link, sendTime)
 			answerCount++
 		} else {
 			targetIndex = rand.IntN(max(len(targets), 1))
@@ -177,11 +232,11 @@ func (m *SiteMonitor) probeNode(ctx context.Context, target membership.Member) e
 
 // recordAnswer also sets the node's timeouts by the farthest site with a member. A group needs that one as soon as a
 // nearer member fails.
-func (m *SiteMonitor) recordAnswer(site string, sendTime time.Duration) {
+func (m *SiteMonitor) recordAnswer(answered *timing.SiteLink, sendTime time.Duration) {
 	members := m.listMembers()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.linkBySite[site].RecordAnswer(sendTime, m.getTime())
+	answered.RecordAnswer(sendTime, m.getTime())
 	var farthest time.Duration
 	for _, member := range members {
 		if link := m.linkBySite[member.Site]; link != nil {

@@ -88,3 +88,24 @@ func TestFailureOfAnotherRoleCausesNoElection(t *testing.T) {
 		}
 	})
 }
+
+func TestCoordinatorLeaderThatIsCutFromOneGatewayHandsOver(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
+		time.Sleep(2 * time.Second)
+		leader := waitForGroupLeader(c, "coordinator", "", time.Second)
+		c.CutPower("gateway-1")
+		time.Sleep(4 * time.Second)
+		c.Start("gateway-1")
+		c.WaitUntilServing("gateway-1")
+		time.Sleep(2 * time.Second)
+		require.Equal(c.T, leader, waitForGroupLeader(c, "coordinator", "", time.Second), "a restart moves nothing")
+
+		c.Cut([]string{leader.name}, []string{"gateway-1"})
+		time.Sleep(2 * time.Second)
+		_, err := readAtGateway(c, c.Config.FindNode("gateway-1"), 0)
+		require.NoError(c.T, err)
+		time.Sleep(4 * time.Second)
+		require.Equal(c.T, leader.term+1, waitForGroupLeader(c, "coordinator", leader.name, time.Second).term)
+	})
+}

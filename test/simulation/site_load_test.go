@@ -282,7 +282,7 @@ func (l *siteLoad) requireLinearizableReads() {
 	}
 }
 
-// readAtGateway makes one read with maxStaleness.
+// readAtGateway makes one read with maxStaleness, or a default read for 0.
 func readAtGateway(c *simulation.Cluster, gateway *cluster.Node, maxStaleness time.Duration) (*genpinv1.GetContextResponse, error) {
 	dialer, err := node.NewDialerOn(c.Platform, c.Config)
 	require.NoError(c.T, err)
@@ -291,7 +291,9 @@ func readAtGateway(c *simulation.Cluster, gateway *cluster.Node, maxStaleness ti
 	require.NoError(c.T, err)
 	ctx, cancel := context.WithTimeout(c.T.Context(), time.Second)
 	defer cancel()
-	return genpinv1.NewReadServiceClient(connection).GetContext(ctx, &genpinv1.GetContextRequest{
-		Walk: &genpinv1.WalkQuery{StartNodeId: "customer"}, MaxStaleness: durationpb.New(maxStaleness),
-	})
+	request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "customer"}}
+	if maxStaleness > 0 {
+		request.MaxStaleness = durationpb.New(maxStaleness)
+	}
+	return genpinv1.NewReadServiceClient(connection).GetContext(ctx, request)
 }

@@ -363,3 +363,21 @@ func TestFollowersReplaceALeaderBehindASaturatedLink(t *testing.T) {
 		load.requireLinearizableReads()
 	})
 }
+
+func TestSiteWithOnlyStoreHostsIsAllowedItsDistance(t *testing.T) {
+	assignSites := func(config *cluster.Config) {
+		for _, spec := range config.ListNodes() {
+			if spec.Site == "site-2" && spec.Role != cluster.RoleStore {
+				spec.Site = "site-1"
+			}
+		}
+	}
+	runAtSites(t, simulation.Options{Configure: assignSites}, simulation.SiteRoundTrips, func(c *simulation.Cluster) {
+		require.Equal(c.T, "site-1", findLeaderSite(c))
+		status, err := c.Client.GetStatus(c.T.Context())
+		require.NoError(c.T, err)
+		progress := status.Sites[2].Progress
+		require.InDelta(c.T, simulation.SiteRoundTrips[1][2], progress.RoundTrip.AsDuration(), float64(2*time.Millisecond))
+		require.True(c.T, progress.IsAwaited)
+	})
+}
