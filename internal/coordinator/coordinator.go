@@ -41,6 +41,9 @@ type coordinator struct {
 	// sequencerSite is that of the sequencer's leader at the last read of the head, or nil.
 	sequencerSite atomic.Pointer[string]
 
+	// raiseFormatVersion is the result of node.LoadFormatRecord.
+	raiseFormatVersion func(version uint32)
+
 	historyLossLog rate.Sometimes
 	// headRequested wakes followHead before its interval has passed.
 	headRequested chan struct{}
@@ -52,6 +55,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	c.stateMachine = &stateMachine{getTime: c.getTime}
 	c.outbox.timing = n.Timing
 	c.callers = newCallerLog(n)
+	c.raiseFormatVersion = n.LoadFormatRecord()
 	if err := c.loadLongestWindow(); err != nil {
 		return err
 	}

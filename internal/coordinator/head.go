@@ -69,7 +69,7 @@ func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head ui
 	c.mutex.Unlock()
 	committed, sendTime := c.stateMachine.getState(), c.getTime()
 	response, err := client.callSyncHead(ctx, request)
-	c.node.RaiseFormatVersion(response.GetFormatVersion())
+	c.raiseFormatVersion(response.GetFormatVersion())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if err != nil {

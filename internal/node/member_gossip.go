@@ -50,28 +50,30 @@ func (d *Dialer) followView(ctx context.Context, viewIndex int) {
 			if failureCount++; hasChanged || err != nil && failureCount < len(peers) {
 				continue
 			}
-			if err != nil && viewIndex == GetViewIndex(cluster.RoleCoordinator, 0) {
-				d.fetchViewsFromHost(ctx)
-			}
 		}
 		failureCount = 0
 		_ = wait.Receive(ctx, due)
 	}
 }
 
-// fetchViewsFromHost asks a random store host of the cluster file, if this process has only the views of that file, whose
-// members may all have been replaced. An outbox node or coordinator does not ask: it may be founding a new cluster, and
-// the host have a disk of the previous one.
-func (d *Dialer) fetchViewsFromHost(ctx context.Context) {
-	hosts := slices.DeleteFunc(d.config.ListNodes(), func(spec *cluster.Node) bool {
-		return spec.Role != cluster.RoleStore || spec.Name == d.callerName
+// fetchViewsFromHosts asks one random store host of the cluster file a second while this node does not serve. The members
+// that it knows may all have been replaced, whether they answer or not. An outbox node or coordinator does not ask: it
+// may be founding a new cluster, and the host have a disk of the previous one.
+func (n *Node) fetchViewsFromHosts(ctx context.Context) {
+	hosts := slices.DeleteFunc(n.Config.ListNodes(), func(spec *cluster.Node) bool {
+		return spec.Role != cluster.RoleStore || spec.Name == n.Name
 	})
-	if len(hosts) == 0 || d.isRaftMember() || d.GetMembers().GetHistoryID() != 0 {
+	if len(hosts) == 0 || n.isRaftMember() {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, memberCallTimeout)
-	defer cancel()
-	_ = d.ExchangeViews(ctx, hosts[rand.IntN(len(hosts))].Name) // followView calls again.
+	for wait.SleepAligned(ctx, viewWaitDuration/2) == nil {
+		if n.IsServing() {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, memberCallTimeout)
+		_ = n.ExchangeViews(callContext, hosts[rand.IntN(len(hosts))].Name) // The next iteration repeats a failed call.
+		cancel()
+	}
 }
 
 // isRaftMember reports whether this process is an outbox node or a coordinator.
@@ -145,10 +147,11 @@ func (n *Node) storeViews(ctx context.Context) {
 
 // maintainViews follows and stores the views until ctx ends.
 func (n *Node) maintainViews(ctx context.Context) {
-	var storing sync.WaitGroup
-	defer storing.Wait()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
 	if n.Directory != "" {
-		storing.Go(func() { n.storeViews(ctx) })
+		tasks.Go(func() { n.storeViews(ctx) })
 	}
+	tasks.Go(func() { n.fetchViewsFromHosts(ctx) })
 	n.followViews(ctx)
 }

@@ -88,6 +88,7 @@ func newGroups(env *environment) (*groups, error) {
 			return nil, err
 		}
 	} else {
+		logConfig.OnFormatVersion = n.LoadFormatRecord()
 		g.remoteCuts = cutlog.NewRemote(logConfig)
 		g.cuts = g.remoteCuts
 	}

@@ -29,6 +29,7 @@ func (m *sequencerMember) updateHeadCheck(term uint64, update func(*sequencer.He
 	}
 	m.headCheck.IsCold = m.cuts.RequireHeadCheck() != nil
 	update(&m.headCheck)
+	m.cuts.GetBlockers().IsAlone.Store(!m.headCheck.HasWitness && m.node.GetOwnView().CountMembers() == 1)
 	blocker := m.headCheck.GetBlocker()
 	if previous := m.cuts.GetBlockers().Sequencer.Swap(blocker); blocker != nil && previous == nil {
 		m.node.Logger.Error(blocker.Message)

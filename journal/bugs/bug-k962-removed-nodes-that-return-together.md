@@ -1,4 +1,4 @@
-# K962: removed nodes that return together capture a gateway (open)
+# K962: removed nodes that return together captured a gateway
 
 **Found** on real processes. Every outbox node and coordinator was replaced. The whole cluster then stopped, and the removed nodes started before their successors, with empty disks or ones from before their removal.
 
@@ -6,4 +6,6 @@
 
 **Cause.** The removed nodes answer each other and the gateway, so none of them asks a node that knows the successors.
 
-**Remedy.** Stop the removed nodes. The gateway then [asks a host](bug-k961-gateway-after-every-member-was-replaced.md), and serves without a restart.
+**Fix.** A gateway or host [asked a host](bug-k961-gateway-after-every-member-was-replaced.md) only while no coordinator answered. It now does so whenever it does not serve, which is also the simpler rule.
+
+**Test.** `TestGatewayLeavesRemovedMembersThatHaveReturned`.

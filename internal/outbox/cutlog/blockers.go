@@ -10,6 +10,9 @@ import (
 type Blockers struct {
 	// Sequencer is what the head check of the sequencer's leader has found. Every node learns it from that leader.
 	Sequencer atomic.Pointer[apierror.Error]
+	// IsAlone is set by a leader that is the only member of its set, and has no HeadCheck.HasWitness. Its disk may be
+	// from before the set grew, and the others may serve.
+	IsAlone atomic.Bool
 	// Set is set while a partition of this set lacks entries that the cuts cover.
 	Set atomic.Pointer[apierror.Error]
 }

@@ -73,8 +73,16 @@ func (c *cache) CheckBlockers() error {
 // ConfirmBlockers implements Log.
 func (c *cache) ConfirmBlockers() error {
 	blocker := c.blockers.Sequencer.Load()
-	if blocker == nil || blocker.Reason != apierror.HistoryMismatch || c.config.Route.IsLocalLeader() {
+	if blocker == nil || blocker.Reason != apierror.HistoryMismatch {
 		return c.CheckBlockers()
+	}
+	if c.config.Route.IsLocalLeader() {
+		if c.blockers.IsAlone.Load() {
+			return apierror.New(apierror.OutboxUnavailable,
+				"no coordinator reaches %s, so its set may have members that it does not know: %s",
+				c.config.NodeName, blocker.Message)
+		}
+		return blocker
 	}
 	if _, err := c.callSyncHead(context.Background()); apierror.GetReason(err) == apierror.HistoryMismatch {
 		return err

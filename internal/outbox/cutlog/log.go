@@ -76,6 +76,7 @@ type Log interface {
 	CheckBlockers() error
 	// ConfirmBlockers is CheckBlockers for a request. A producer takes HISTORY_MISMATCH as final, so one that this node
 	// has learned from the sequencer's leader is returned only if that repeats it now, and otherwise is OUTBOX_UNAVAILABLE.
+	// So is that of a leader with Blockers.IsAlone.
 	ConfirmBlockers() error
 }
 

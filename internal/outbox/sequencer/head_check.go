@@ -23,6 +23,8 @@ const restoreAdvice = "Put the right disks back on outbox set 0, or run genpin r
 type HeadCheck struct {
 	// IsCold is set until the first cut after a cold start.
 	IsCold bool
+	// HasWitness is set once a coordinator leader has reported, or another outbox node has refused the head.
+	HasWitness bool
 
 	hasStoreReport bool
 	claim          *outboxpb.ClaimEpochResponse
@@ -37,6 +39,7 @@ type HeadCheck struct {
 func (c *HeadCheck) RecordCoordinatorReport(
 	head *outboxpb.Cut, headLineage lineage.Lineage, request *genpinv1.SyncHeadRequest,
 ) (isValid bool) {
+	c.HasWitness = c.HasWitness || request.HistoryId != 0
 	newest := max(request.PublishedGeneration, request.Watermark, request.TrimGeneration)
 	if request.HistoryId == 0 || max(newest, request.NewestGeneration) == 0 {
 		return request.HistoryId == head.HistoryId
@@ -64,6 +67,7 @@ func (c *HeadCheck) RecordPeerHead(head *outboxpb.Cut, headLineage lineage.Linea
 		return nil
 	}
 	if c.IsCold && !headLineage.HasSkipped(generation) {
+		c.HasWitness = true
 		c.refusal = apierror.New(apierror.HistoryMismatch, "another outbox node has seen %s. %s", cause, restoreAdvice)
 		return c.refusal
 	}
