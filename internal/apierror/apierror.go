@@ -259,3 +259,9 @@ func GetReason(err error) Reason {
 	}
 	return FromError(err).Reason
 }
+
+// IsTransient reports whether err says that a node is unavailable or overloaded, so that the same call can succeed later.
+func IsTransient(err error) bool {
+	reason := GetReason(err)
+	return err != nil && reason != IdentityMismatch && (FromError(err).Code == codes.Unavailable || reason == Overloaded)
+}

@@ -12,9 +12,9 @@ import (
 // credentialsLifetime is how long a client uses credentials that state no expiry, such as those of a file.
 const credentialsLifetime = time.Second
 
-// configureS3Client makes the client of an S3 bucket honor WithTransferProgress, and pick up rotated credentials:
+// ConfigureS3Client makes the client of an S3 bucket honor WithTransferProgress, and pick up rotated credentials:
 // the SDK reads its files only when a client is created. The driver offers no option for either.
-func configureS3Client(bucket *blob.Bucket, bucketURL string) {
+func ConfigureS3Client(bucket *blob.Bucket, bucketURL string) {
 	var client *s3.Client
 	if !bucket.As(&client) {
 		return

@@ -77,7 +77,7 @@ func openPrefix(ctx context.Context, bucketURL, prefix string) (*location, error
 	if err != nil {
 		return nil, permanentError{fmt.Errorf("open backup_url: %w", err)}
 	}
-	configureS3Client(bucket, bucketURL)
+	ConfigureS3Client(bucket, bucketURL)
 	return &location{
 		bucket: bucket, prefix: prefix, bucketName: parsed.Host, bucketPrefix: parsed.Query().Get("prefix"),
 		directory: directory, fs: vfs.Default, syncedDirectoryCount: syncedDirectoryCount,

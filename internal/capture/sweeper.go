@@ -7,12 +7,15 @@ import (
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
 // Sweeper compares a copy with the items that it replaces. The copy leaves out those that are stored as it would write
 // them, which shortens the commit for which other appends wait, and the sweeper deletes those that no row gives.
 type Sweeper struct {
+	client *client.Client
+	// sink is set only by Sink.NewSweeper.
 	sink *Sink
 	// generation holds everything that the stream has saved.
 	generation uint64
@@ -35,10 +38,23 @@ type Replacement struct {
 	SavedDigest mapping.KeyDigest
 }
 
+const listingStatus = "listing the cluster's items"
+
+// NewSweeper is the function NewSweeper for a copy of the sink's stream.
+func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement) (*Sweeper, error) {
+	s.SetStatus(listingStatus)
+	sweeper, err := NewSweeper(ctx, s.Client, replacement)
+	if err != nil {
+		return nil, err
+	}
+	sweeper.sink = s
+	return sweeper, nil
+}
+
 // NewSweeper lists the replaced items, with everything that the outbox has acknowledged. It waits while a shard is
 // unavailable, so the caller must hold nothing in its source.
-func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement) (*Sweeper, error) {
-	generation, err := s.Client.CreateSourceMarker(ctx)
+func NewSweeper(ctx context.Context, cluster *client.Client, replacement Replacement) (*Sweeper, error) {
+	generation, err := cluster.CreateSourceMarker(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -49,7 +65,7 @@ func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement) (*Sweepe
 		return nil, err
 	}
 	leftovers := &Sweeper{
-		sink: s, generation: generation, owned: owned, savedDigest: replacement.SavedDigest, stored: newItemSet(),
+		client: cluster, generation: generation, owned: owned, savedDigest: replacement.SavedDigest, stored: newItemSet(),
 	}
 	for _, space := range spaces {
 		if !slices.Contains(leftovers.stores, space.GetStore()) {
@@ -67,9 +83,8 @@ func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement) (*Sweepe
 }
 
 func (s *Sweeper) listItems(ctx context.Context, visit func(key mapping.Key, valueHash uint64) error) error {
-	s.sink.SetStatus("listing the cluster's items")
 	for _, store := range s.stores {
-		err := s.sink.Client.ListItems(ctx, store, s.generation, func(item *genpinv1.Item) error {
+		err := s.client.ListItems(ctx, store, s.generation, func(item *genpinv1.Item) error {
 			return visit(mapping.GetItemKey(store, item), item.ValueHash)
 		})
 		if err != nil {
@@ -95,41 +110,68 @@ func (s *Sweeper) KeepPuts(puts []*genpinv1.Event, binding *mapping.Binding) []*
 	})
 }
 
-// DeleteLeftovers adds a delete of each item that was not kept. It fails if one may be another producer's. The caller
-// then discards the transaction.
+// DeleteAllLeftovers passes addEvents a delete of each item that was not kept, whoever wrote it.
+func (s *Sweeper) DeleteAllLeftovers(
+	ctx context.Context, addEvents func(context.Context, ...*genpinv1.Event) error,
+) (deletedCount int, err error) {
+	if !s.stored.hasLeftovers() {
+		return 0, nil
+	}
+	err = s.listItems(ctx, func(key mapping.Key, _ uint64) error {
+		if !s.stored.isLeftover(key.GetStoredKey()) {
+			return nil
+		}
+		deletedCount++
+		return addEvents(ctx, key.NewDelete())
+	})
+	return deletedCount, err
+}
+
+// DeleteLeftovers adds a delete of each item that was not kept to the transaction of a sink. Without
+// ReplaceExistingItems, it fails if one may be another producer's. The caller then discards the transaction.
 func (s *Sweeper) DeleteLeftovers(ctx context.Context) error {
 	if !s.stored.hasLeftovers() {
 		return nil
 	}
-	deletedCount := 0
+	s.sink.SetStatus(listingStatus)
+	deleteLeftovers := s.deleteOwnLeftovers
+	if s.sink.ReplaceExistingItems {
+		deleteLeftovers = s.DeleteAllLeftovers
+	}
+	deletedCount, err := deleteLeftovers(ctx, s.sink.writer.AddEvents)
+	if err == nil {
+		s.sink.Logger.Info("removing the items that no row gives", "item_count", deletedCount)
+	}
+	return err
+}
+
+func (s *Sweeper) deleteOwnLeftovers(
+	ctx context.Context, addEvents func(context.Context, ...*genpinv1.Event) error,
+) (deletedCount int, err error) {
 	var lastDeleted mapping.Key
 	var ownedDigests []mapping.KeyDigest
-	err := s.listItems(ctx, func(key mapping.Key, _ uint64) error {
+	err = s.listItems(ctx, func(key mapping.Key, _ uint64) error {
 		isOwned := s.owned.Contains(key)
-		if isOwned && !s.sink.ReplaceExistingItems {
+		if isOwned {
 			ownedDigests = append(ownedDigests, key.GetDigest())
 		}
 		if !s.stored.isLeftover(key.GetStoredKey()) {
 			return nil
 		}
-		if !s.sink.ReplaceExistingItems && !isOwned {
+		if !isOwned {
 			return fmt.Errorf("the cluster has %s, whose id fits the mapping, but which no row gives and stream %q is not known to have written; "+
 				"give the mapping's ids their own prefix, or pass --replace-existing-items to delete all such items", key, s.sink.Mapping.Name)
 		}
 		deletedCount++
 		lastDeleted = key
-		return s.sink.writer.AddEvents(ctx, key.NewDelete())
+		return addEvents(ctx, key.NewDelete())
 	})
-	if err != nil {
-		return err
-	}
-	if deletedCount > 0 && !s.sink.ReplaceExistingItems && sumDistinctDigests(ownedDigests) != s.savedDigest {
-		return fmt.Errorf("another producer has added or deleted items whose ids fit the mapping of stream %q, so the %d that no row gives, such as %s, "+
+	if err == nil && deletedCount > 0 && sumDistinctDigests(ownedDigests) != s.savedDigest {
+		return 0, fmt.Errorf("another producer has added or deleted items whose ids fit the mapping of stream %q, so the %d that no row gives, such as %s, "+
 			"may include that producer's; move its items to other ids, or pass --replace-existing-items to delete all such items",
 			s.sink.Mapping.Name, deletedCount, lastDeleted)
 	}
-	s.sink.Logger.Info("removing the items that no row gives", "item_count", deletedCount)
-	return nil
+	return deletedCount, err
 }
 
 // sumDistinctDigests counts each digest once, because ListItems repeats items after a retry.

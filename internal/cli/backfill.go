@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/codes"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -176,7 +175,7 @@ func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 			b.state = state
 			return nil
 		}
-		if reason := apierror.GetReason(err); reason != apierror.StreamBehind && !isTransient(err) || !b.waitForPollInterval() {
+		if reason := apierror.GetReason(err); reason != apierror.StreamBehind && !apierror.IsTransient(err) || !b.waitForPollInterval() {
 			return err
 		}
 	}
@@ -185,7 +184,7 @@ func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 func (b *backfill) end() (err error) {
 	request := &genpinv1.EndBackfillRequest{Store: b.store, BeginGeneration: b.state.BeginGeneration, HistoryId: b.state.HistoryId, Cancel: b.flags.isCancel}
 	for {
-		if b.state, err = b.client.EndBackfill(b.command.Context(), request); isTransient(err) && b.waitForPollInterval() {
+		if b.state, err = b.client.EndBackfill(b.command.Context(), request); apierror.IsTransient(err) && b.waitForPollInterval() {
 			continue
 		}
 		if err != nil && b.command.Context().Err() != nil {
@@ -193,11 +192,6 @@ func (b *backfill) end() (err error) {
 		}
 		return err
 	}
-}
-
-func isTransient(err error) bool {
-	reason := apierror.GetReason(err)
-	return err != nil && reason != apierror.IdentityMismatch && (apierror.FromError(err).Code == codes.Unavailable || reason == apierror.Overloaded)
 }
 
 // waitForPollInterval waits for backfillPollInterval, and returns false if the command is interrupted.

@@ -18,7 +18,7 @@ var transactionPattern = regexp.MustCompile(`^\{\s*"events"`)
 
 // ReadMessage reads an input that holds one API message as JSON. name stands for the input in errors.
 func ReadMessage(input io.Reader, name string, message proto.Message) error {
-	text, isUTF16, err := newTextReader(input)
+	text, isUTF16, err := NewTextReader(input)
 	if err != nil {
 		return fmt.Errorf("%s: %w", name, err)
 	}

@@ -108,7 +108,7 @@ func Read(ctx context.Context, input io.Reader, options Options, handle func(Rec
 
 // splitInput passes the undecoded records after options.ResumeAfter to emit, until emit returns false.
 func splitInput(input io.Reader, options Options, emit func([]Record, error) bool) {
-	text, isUTF16, err := newTextReader(input)
+	text, isUTF16, err := NewTextReader(input)
 	if err != nil {
 		emit(nil, fmt.Errorf("%s:1: %w", options.Name, err))
 		return

@@ -20,9 +20,9 @@ const (
 
 var errInvalidUTF16 = errors.New("invalid UTF-16: an unpaired surrogate or an incomplete code unit")
 
-// newTextReader converts input to UTF-8 if it starts with the byte order mark of UTF-16, and keeps the mark.
+// NewTextReader converts input to UTF-8 if it starts with the byte order mark of UTF-16, and keeps the mark.
 // The result of invalid UTF-16 is invalid UTF-8.
-func newTextReader(input io.Reader) (text io.Reader, isUTF16 bool, err error) {
+func NewTextReader(input io.Reader) (text io.Reader, isUTF16 bool, err error) {
 	buffered := bufio.NewReader(input)
 	prefix, err := buffered.Peek(codeUnitBytes)
 	if err != nil && err != io.EOF {

@@ -31,7 +31,7 @@ func TestValidUTF16IsKeptAcrossReadBoundaries(t *testing.T) {
 	for _, byteOrder := range byteOrders {
 		encoded := encodeCodeUnits(byteOrder, toCodeUnits(expected))
 		for _, input := range []io.Reader{strings.NewReader(encoded), iotest.OneByteReader(strings.NewReader(encoded))} {
-			text, _, err := newTextReader(input)
+			text, _, err := NewTextReader(input)
 			require.NoError(t, err)
 			decoded, err := io.ReadAll(text)
 			require.NoError(t, err)

@@ -63,6 +63,8 @@ type ColumnUse struct {
 	UniqueColumns []string
 	// VectorColumn is empty unless the item has a vector, without which it does not exist.
 	VectorColumn string
+	// StringColumns become a text or a feature of type string.
+	StringColumns []string
 }
 
 // Bind resolves the table's mappings. onInvalid gets OutcomeMarked or OutcomeOmitted for each invalid value.
@@ -212,9 +214,32 @@ func (b *Binding) ListColumnUses() []ColumnUse {
 		use := ColumnUse{Mapping: item.String(), IDColumns: listNames(slices.Concat(item.idIndexes...)), Columns: listNames(item.usedIndexes)}
 		use.UniqueColumns = listNames(slices.Concat(item.idIndexes[:item.countStoredTemplates()]...))
 		use.VectorColumn = item.document.Vector
+		if item.textIndex >= 0 {
+			use.StringColumns = listNames([]int{item.textIndex})
+		}
+		for _, bound := range item.fields {
+			if item.kind == featureKind && bound.featureType == genpinv1.ColumnType_COLUMN_TYPE_STRING {
+				use.StringColumns = append(use.StringColumns, b.columns[bound.columnIndex].Name)
+			}
+		}
 		uses = append(uses, use)
 	}
 	return uses
+}
+
+// AdoptFeatureTypes converts each column without a declared type to the type that its feature has in current, if that
+// exists. It is for a source whose types are inferred from its values. An integer is still never rounded.
+func (b *Binding) AdoptFeatureTypes(current *genpinv1.Schema) {
+	schemaIndex := schema.NewIndex(current)
+	for _, item := range b.items {
+		group := schemaIndex.GetGroup(item.name)
+		for position := 0; item.kind == featureKind && position < len(item.fields); position++ {
+			bound := &item.fields[position]
+			if index := findFeatureColumn(group, bound.name); index >= 0 && !bound.isTypeDeclared {
+				bound.featureType = group.Columns[index].Type
+			}
+		}
+	}
 }
 
 // ExtendSchema returns current with the groups, columns and document settings that the mappings need.

@@ -55,6 +55,8 @@ type Table struct {
 
 	path  string
 	items []itemMapping
+	// hasPolicy is set if the file gives OnInvalid.
+	hasPolicy bool
 	// overlappingNodeShapes are those of the file's other node templates that an end of one of the table's edges can fit.
 	overlappingNodeShapes []string
 }
@@ -322,6 +324,7 @@ func (t *Table) complete() error {
 			isTextDigest: m.TextSHA256 != "",
 		})
 	}
+	t.hasPolicy = t.OnInvalid != ""
 	t.OnInvalid = cmp.Or(t.OnInvalid, policyMark)
 	switch {
 	case len(t.items) == 0:

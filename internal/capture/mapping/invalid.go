@@ -51,6 +51,9 @@ func (e *invalidValueError) Unwrap() error { return e.cause }
 // OmitsInvalidValues reports whether the table has on_invalid: omit.
 func (b *Binding) OmitsInvalidValues() bool { return b.Table.OnInvalid == policyOmit }
 
+// ToleratesInvalidValues reports whether the mapping file itself gives the table on_invalid: mark or omit.
+func (t *Table) ToleratesInvalidValues() bool { return t.hasPolicy && t.OnInvalid != policyStop }
+
 // omitOrFail returns err, or reports it and returns nil if the table has on_invalid: omit.
 func (b *Binding) omitOrFail(err error) error {
 	if !b.OmitsInvalidValues() {

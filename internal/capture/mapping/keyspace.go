@@ -248,6 +248,9 @@ func (k Key) GetStoredKey() Key {
 	return k
 }
 
+// GetStore returns the store that holds the item.
+func (k Key) GetStore() genpinv1.Store { return k.kind.getStore() }
+
 // NewDelete returns the event that removes the item.
 func (k Key) NewDelete() *genpinv1.Event {
 	item := boundItem{itemMapping: &itemMapping{kind: k.kind, name: k.name}}
