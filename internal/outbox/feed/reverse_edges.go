@@ -16,7 +16,7 @@ import (
 //
 // Reverse edges are derived here and not at ingest, because only the cut fixes the schema of an entry. Each reverse
 // mutation is in the generation, the set and the kind of list of its original, and in the same order, so a store
-// resolves both rows alike.
+// resolves both rows alike. It follows all erasures of that list, so a put that one of them undoes is reversed as a delete.
 func appendReverseEdges(
 	sections []section, layout *entry.Layout, newest *genpinv1.Schema, cut *outboxpb.Cut,
 ) ([]section, error) {
@@ -34,6 +34,7 @@ func appendReverseEdges(
 	var builders [len(reversers)]entry.Builder
 	firstShard := layout.GetShardIndex(store, 0)
 	endShard := firstShard + int(layout.GetShardCount(store))
+	erasures := countErasures(sections)
 	for _, original := range sections {
 		shard := original.list / 2
 		listOffset := original.list % 2
@@ -41,7 +42,11 @@ func appendReverseEdges(
 			continue
 		}
 		err := storekit.VisitMutations(&genpinv1.GenerationSlice{LiveMutations: original.data}, func(m storekit.Mutation) error {
-			reverse := reversers[listOffset].ReverseMutation(m.Key, m.Subkey, m.Value, m.Delete, cut.Generation)
+			isDelete := m.Delete
+			if erasures != nil {
+				isDelete = erasures.passMutation(original.list, m) || isDelete
+			}
+			reverse := reversers[listOffset].ReverseMutation(m.Key, m.Subkey, m.Value, isDelete, cut.Generation)
 			if reverse == nil {
 				return nil
 			}
