@@ -35,7 +35,7 @@ var DefaultDocumentCache = NewDocumentCache(defaultDocumentCacheBytes)
 // sends each once. It changes no answer, and clients of different clusters can share it. It is safe for concurrent use.
 //
 // A body is kept under its history, id and written generation, which name one immutable value, so nothing is
-// invalidated. Bodies are evicted in the order of the epoch in which they were last received. Each request tells the
+// invalidated. Bodies are evicted in the order of the epoch in which they were last received, within an hour. Each request tells the
 // gateway the range of epochs that is held.
 type DocumentCache struct {
 	id         uint64
@@ -53,6 +53,9 @@ type DocumentCache struct {
 	epochs     []cacheEpoch
 	firstEpoch uint32
 	sizeBytes  int
+	// The next call of expireEpochs evicts the first expiringEpochCount epochs.
+	expiringEpochCount int
+	isExpiryScheduled  bool
 }
 
 type cachedBody struct {
@@ -127,6 +130,7 @@ func (c *DocumentCache) evictOldestEpoch() {
 	c.epochs[0] = cacheEpoch{}
 	c.epochs = c.epochs[1:]
 	c.firstEpoch++
+	c.expiringEpochCount = max(c.expiringEpochCount-1, 0)
 }
 
 // loadBodies sets each key, completes the documents that have CACHE_ACTION_LOAD, and reports whether the cache holds them all.
@@ -165,6 +169,7 @@ func (c *DocumentCache) storeBodies(historyID uint64, documents []encodedDocumen
 			c.storeBody(document.key, historyID, document.body)
 		}
 	}
+	c.scheduleExpiry()
 }
 
 func (c *DocumentCache) storeBody(key, historyID uint64, encoded []byte) {

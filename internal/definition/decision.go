@@ -75,6 +75,9 @@ type IndexObservation struct {
 	StagedCalibration *genpinv1.Calibration
 	// LastCalibration and LastTraining are those of this controller. Before the first, Age counts from its start.
 	LastCalibration, LastTraining PastStep
+	// MaxAge, unless 0, is the age at which a definition is replaced if a document has changed since its training. It may
+	// have been trained on one that is deleted.
+	MaxAge time.Duration
 }
 
 // PastStep describes a step that has ended.
@@ -86,7 +89,7 @@ func (p PastStep) hasRested() bool { return p.Age >= restFactor*p.Duration }
 func Decide(observation Observation) Step {
 	for _, entry := range observation.Manifest.GetEntries() {
 		isKept := func(index IndexObservation) bool {
-			return index.Key == GetKey(entry) && (index.Key == KeywordsKey || index.RowCount >= MinRowCount/2)
+			return index.Key == GetKey(entry) && (index.RowCount >= MinRowCount/2 || (index.Key == KeywordsKey && index.RowCount > 0))
 		}
 		if !slices.ContainsFunc(observation.Indexes, isKept) {
 			return Step{ActionRemove, GetKey(entry)}
@@ -127,12 +130,17 @@ func (o IndexObservation) decide(entry *genpinv1.IndexEntry, isMoving bool) Acti
 		return ActionTrain
 	case entry.GetActive() == nil:
 		return ActionNone
-	case entry.Staged == nil && isOutdated(entry) && o.LastTraining.hasRested():
+	case entry.Staged == nil && (isOutdated(entry) || o.isExpired(entry.Active, o.MaxAge)) && o.LastTraining.hasRested():
 		return ActionTrain
 	case o.isCalibrationDue(entry.Calibration):
 		return ActionRecalibrate
 	}
 	return ActionNone
+}
+
+// isExpired reports whether a document has changed since the training of active, and that is maxAge old, unless that is 0.
+func (o IndexObservation) isExpired(active *genpinv1.DefinitionReference, maxAge time.Duration) bool {
+	return maxAge > 0 && o.LastWriteGeneration > active.GetTrainedGeneration() && o.LastTraining.Age >= maxAge
 }
 
 // haveRowsChanged reports whether calibration was made for other rows. It leaves half of the time to the other steps,

@@ -13,7 +13,7 @@ const StatisticsInterval = 10 * time.Minute
 func (o IndexObservation) decideStatistics(entry *genpinv1.IndexEntry, canActivate bool) Action {
 	active := entry.GetActive()
 	growth := float64(o.RowCount) / float64(active.GetRowCount())
-	isOld := o.LastWriteGeneration > active.GetTrainedGeneration() && o.LastTraining.Age >= StatisticsInterval
+	isOld := o.isExpired(active, StatisticsInterval) || o.isExpired(active, o.MaxAge)
 	switch {
 	case canActivate:
 		return ActionActivate

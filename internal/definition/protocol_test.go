@@ -177,10 +177,15 @@ func TestActiveDefinitionIsMeasuredAndReplacedWhenDue(t *testing.T) {
 			o.LastCalibration.Age = 0
 			c.NewRowShare = 0.5
 		}, ActionTrain},
-		"new target": {func(o *IndexObservation, _ *genpinv1.Calibration) { o.TargetRecall = 0.99 }, ActionRecalibrate},
-		"few rows":   {func(o *IndexObservation, _ *genpinv1.Calibration) { o.RowCount = 499 }, ActionRemove},
-		"new rows":   {func(_ *IndexObservation, c *genpinv1.Calibration) { c.NewRowShare = 0.5 }, ActionTrain},
-		"drift":      {func(_ *IndexObservation, c *genpinv1.Calibration) { c.StoredEffort = maxEffortRise }, ActionTrain},
+		"new target":            {func(o *IndexObservation, _ *genpinv1.Calibration) { o.TargetRecall = 0.99 }, ActionRecalibrate},
+		"few rows":              {func(o *IndexObservation, _ *genpinv1.Calibration) { o.RowCount = 499 }, ActionRemove},
+		"new rows":              {func(_ *IndexObservation, c *genpinv1.Calibration) { c.NewRowShare = 0.5 }, ActionTrain},
+		"drift":                 {func(_ *IndexObservation, c *genpinv1.Calibration) { c.StoredEffort = maxEffortRise }, ActionTrain},
+		"old age after a write": {func(o *IndexObservation, _ *genpinv1.Calibration) { o.MaxAge = time.Minute }, ActionTrain},
+		"old age without a write": {func(o *IndexObservation, _ *genpinv1.Calibration) {
+			o.MaxAge = time.Minute
+			o.LastWriteGeneration = 0
+		}, ActionNone},
 		"a search after a long calibration": {func(o *IndexObservation, _ *genpinv1.Calibration) {
 			o.FilteredQueryCount = 1
 			o.LastCalibration.Duration = 10 * time.Second

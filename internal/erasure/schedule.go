@@ -28,6 +28,10 @@ func (t Timing) GetMaxRewriteDelay() time.Duration { return t.Deadline / 16 }
 // GetBackupDelay returns the time for which a round waits for the ordinary backups, before it causes further ones.
 func (t Timing) GetBackupDelay() time.Duration { return t.Deadline / 6 }
 
+// GetMaxDefinitionAge returns the age at which the index definition of a changed corpus is replaced. The rest of the deadline
+// is for the round that then erases it.
+func (t Timing) GetMaxDefinitionAge() time.Duration { return t.Deadline / 4 }
+
 // Observation is what the sequencer's leader has learned since the schedule last changed.
 type Observation struct {
 	// Elapsed is the monotonic time since then.

@@ -12,7 +12,10 @@ func (s *segment) isMostlyExpired() bool { return 2*s.expiredCount > len(s.rows)
 // others that fit beside it and are not larger. So a row is copied a logarithmic number of times.
 func (x *Index) selectSourcesLocked() (sources []*segment) {
 	sealed := slices.DeleteFunc(slices.Clone(x.listSegments()), func(s *segment) bool { return s == x.tail })
-	due := slices.IndexFunc(sealed, func(s *segment) bool { return !s.isPacked || s.isMostlyExpired() })
+	due := slices.IndexFunc(sealed, func(s *segment) bool {
+		needsPurge := s.expiredCount > 0 && s.packedFloor < x.purgedFloor
+		return !s.isPacked || s.isMostlyExpired() || needsPurge
+	})
 	if due < 0 {
 		return nil
 	}
@@ -30,6 +33,17 @@ func (x *Index) selectSourcesLocked() (sources []*segment) {
 		}
 	}
 	return sources
+}
+
+// PurgeExpiredRows drops every row that has expired so far, and the terms that only those have, in the background.
+func (x *Index) PurgeExpiredRows() {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.purgedFloor = x.floor
+	if x.tail != nil && x.tail.expiredCount > 0 {
+		x.tail = nil
+	}
+	x.startCompactionLocked()
 }
 
 func (x *Index) startCompactionLocked() {
@@ -70,6 +84,7 @@ func (x *Index) compact(sources []*segment, floor uint64) {
 func mergeSegments(sources []*segment, floor uint64) (merged *segment, rowMaps [][]int32) {
 	merged = newSegment()
 	merged.isPacked = true
+	merged.packedFloor = floor
 	for _, source := range sources {
 		rowMap := make([]int32, len(source.rows))
 		for index := range source.rows {

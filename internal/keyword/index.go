@@ -30,6 +30,8 @@ type Index struct {
 	tail         *segment
 	floor        uint64
 	isCompacting bool
+	// purgedFloor is the floor at the last PurgeExpiredRows.
+	purgedFloor uint64
 	// Scratch memory.
 	tokenizer tokenizer
 	key       []byte

@@ -119,6 +119,8 @@ type segment struct {
 
 	// Index.mutex guards the remaining fields.
 	isPacked bool
+	// packedFloor is the floor at which the segment was packed.
+	packedFloor uint64
 	// deletions has the generations at which the rows were deleted that expiredCount does not count yet.
 	deletions    []uint64
 	expiredCount int

@@ -151,6 +151,8 @@ const (
 	fullMerge mergeKind = iota
 	// minorMerge rebuilds only the young segment, from its rows and the tails.
 	minorMerge
+	// purgingMerge is a fullMerge that also rewrites the superseded segments with few expired rows.
+	purgingMerge
 )
 
 func (x *Index) mergeSegments(ctx context.Context, kind mergeKind) error {

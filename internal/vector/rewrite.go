@@ -48,7 +48,7 @@ func (x *Index) buildSegments(ctx context.Context, sources view, baseGeneration 
 		err = r.rewriteLive(ctx, sources.sorted[:end])
 	}
 	for _, superseded := range sources.sorted[end:] {
-		if err == nil && kind == fullMerge && superseded.countExpiredRows(x.records)*expiredShareDivisor >= len(superseded.rows) {
+		if err == nil && x.isRewriteDue(superseded, kind) {
 			err = r.rewriteSuperseded(ctx, superseded)
 		} else {
 			r.sorted = append(r.sorted, superseded)
@@ -59,6 +59,15 @@ func (x *Index) buildSegments(ctx context.Context, sources view, baseGeneration 
 		return mergeResult{}, err
 	}
 	return r.mergeResult, nil
+}
+
+// isRewriteDue reports whether a merge of kind drops the expired rows of a sealed superseded segment.
+func (x *Index) isRewriteDue(superseded *sortedSegment, kind mergeKind) bool {
+	if kind == minorMerge {
+		return false
+	}
+	expiredCount := superseded.countExpiredRows(x.records)
+	return expiredCount*expiredShareDivisor >= len(superseded.rows) || (kind == purgingMerge && expiredCount > 0)
 }
 
 // useRows calls use with the rows of sorted, which share their anchors, and of tails.

@@ -18,6 +18,8 @@ type Searcher interface {
 	PaceBulkInsert() time.Duration
 	// PrepareSearches returns once searches of the rows inserted so far have their usual cost, or ctx has ended.
 	PrepareSearches(ctx context.Context)
+	// PurgeExpiredRows returns once no row that had expired before the call is in a segment, and its vector is overwritten.
+	PurgeExpiredRows(ctx context.Context) error
 	// ExpectApproximateSearches says whether most searches are or will be approximate. It never changes a result.
 	ExpectApproximateSearches(isExpected bool)
 	// BuildDefinition returns an index for Query.Approximate.

@@ -1,6 +1,7 @@
 """Tests of the erasure of entities."""
 
 import genpin
+from genpin._document_cache import Body
 
 
 def test_the_call_and_the_event_erase_an_entity(client: genpin.Client) -> None:
@@ -14,3 +15,15 @@ def test_the_call_and_the_event_erase_an_entity(client: genpin.Client) -> None:
     session.observe(producer.append([genpin.erase_entity(4711)]))
     context = session.get_context(features=genpin.Features(entity_ids))
     assert list(context.features_by_entity) == ["erased-carl"]
+
+
+def test_the_document_cache_forgets_its_bodies_after_an_hour() -> None:
+    cache = genpin.DocumentCache()
+    key = (1, "article", 7)
+    cache.store_bodies([(key, Body("text", [], b""))])
+    epoch = cache.get_state().epoch
+    assert cache.load_body(key) is not None
+
+    cache._expiry_time -= 3600
+    assert cache.get_state().oldest_epoch > epoch
+    assert cache.load_body(key) is None

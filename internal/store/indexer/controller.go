@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/definition"
+	"github.com/bilmora/genpin/internal/erasure"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -162,6 +163,7 @@ func (c *controller) observe(requirements []definition.Requirement, manifest *ge
 		memory := c.getMemory(requirement.Key)
 		index := definition.IndexObservation{
 			Requirement: requirement, LastCalibration: memory.lastCalibration.describe(), LastTraining: memory.lastTraining.describe(),
+			MaxAge: erasure.Timing{Deadline: c.node.Config.GetErasureDeadline()}.GetMaxDefinitionAge(),
 		}
 		for _, shard := range shards {
 			index.RowCount += uint64(shard.Store.CountRows(requirement.Key))

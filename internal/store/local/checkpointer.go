@@ -70,7 +70,7 @@ func (d *Disk) RunCheckpointer(ctx context.Context) {
 		if err := d.trimLog(); err != nil {
 			d.options.Logger.Warn("cannot trim the commit log", "error", err)
 		}
-		if err := d.advanceErasure(); err != nil {
+		if err := d.advanceErasure(ctx); err != nil && ctx.Err() == nil {
 			d.options.Logger.Warn("cannot advance erasure", "error", err)
 		}
 		// One round at most, so that shards which are due again at once do not keep the disk busy.

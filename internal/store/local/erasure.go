@@ -1,12 +1,14 @@
 package local
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"strconv"
 	"sync/atomic"
 
+	"github.com/bilmora/genpin/internal/store/document"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wal"
 )
@@ -71,7 +73,7 @@ func (d *Disk) isBeforeErasureBoundary(info *checkpointInfo) bool {
 }
 
 // advanceErasure begins the requested round, or records that it has ended. The checkpointer and the flushes do the work.
-func (d *Disk) advanceErasure() error {
+func (d *Disk) advanceErasure(ctx context.Context) error {
 	e := &d.erasure
 	generation := e.requestedGeneration.Load()
 	if generation <= e.erasedGeneration.Load() {
@@ -79,6 +81,7 @@ func (d *Disk) advanceErasure() error {
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	var documents []*document.Store
 	isCollected := true
 	isRewritten := true
 	for _, b := range d.listBackends() {
@@ -88,6 +91,9 @@ func (d *Disk) advanceErasure() error {
 			return nil
 		}
 		isRewritten = isRewritten && !d.isBeforeErasureBoundary(info) && !b.isRemovingCheckpoint()
+		if data.documents != nil {
+			documents = append(documents, data.documents)
+		}
 		if data.diskEngine != nil {
 			data.diskEngine.RequestErasure(generation)
 			isCollected = isCollected && data.diskEngine.GetErasedGeneration() >= generation
@@ -99,6 +105,9 @@ func (d *Disk) advanceErasure() error {
 		return nil
 	}
 	if e.boundaryGeneration.Load() < generation {
+		if err := document.PurgeIndexes(ctx, documents); err != nil {
+			return err
+		}
 		position, err := d.log.beginSegment()
 		if err == nil {
 			e.boundaryPosition.Store(uint64(position))

@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/internal/wal"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -197,8 +198,12 @@ func (s *spoolingSnapshot) createSpoolFile() error {
 		return err
 	}
 	s.spoolFile, s.output = file, checkpoint.SyncingWriter{Output: file, File: file}
-	// The space of an unlinked file is freed even if the process crashes.
-	return fs.Remove(path)
+	// The space of an unlinked file is freed even if the process crashes. After a power loss, the name must not lead to
+	// values that no round of erasure knows of.
+	if err := fs.Remove(path); err != nil {
+		return err
+	}
+	return wal.SyncDirectory(fs, s.shard.node.Directory)
 }
 
 func (s *spoolingSnapshot) spoolNextChunk() error {

@@ -5,6 +5,7 @@ DocumentCache in read.proto describes the protocol.
 
 import secrets
 import sys
+import time
 from collections import deque
 from dataclasses import dataclass, field
 
@@ -19,6 +20,8 @@ _EPOCHS_PER_LIMIT = 64
 _RESERVED_EPOCH_COUNT = 8
 # Far below the 32,768 epochs that a gateway can tell apart.
 _MAX_EPOCH_COUNT = 4096
+# The cache does not learn of deletions, so it forgets everything at the first search after this time.
+_MAX_AGE_SECONDS = 3600
 # About the memory of an entry's objects, and of each of its labels.
 _BODY_OVERHEAD_BYTES = 600
 _LABEL_OVERHEAD_BYTES = 64
@@ -58,6 +61,7 @@ class DocumentCache:
         self._size_bytes = 0
         self._fork_count = -1
         self._id = 0
+        self._expiry_time = time.monotonic() + _MAX_AGE_SECONDS
         self._state = read_pb2.DocumentCache()
 
     def get_state(self) -> read_pb2.DocumentCache:
@@ -67,7 +71,17 @@ class DocumentCache:
                 self._id = secrets.randbits(64) | 1
                 self._fork_count = get_fork_count()
                 self._update_state()
+        if self._limit_bytes and time.monotonic() >= self._expiry_time:
+            self._evict_all_epochs()
         return self._state
+
+    def _evict_all_epochs(self) -> None:
+        with STATE_LOCK:
+            self._expiry_time = time.monotonic() + _MAX_AGE_SECONDS
+            self._epochs.append(_Epoch())
+            while len(self._epochs) > 1:
+                self._evict_oldest_epoch()
+            self._update_state()
 
     def _update_state(self) -> None:
         excess_bytes = self._size_bytes - self._limit_bytes // _EPOCHS_PER_LIMIT * (

@@ -1,0 +1,47 @@
+package ingest
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/schema"
+)
+
+func TestErasureIsRefusedUnlessEveryStoreAppliesIt(t *testing.T) {
+	config := &cluster.Config{}
+	for _, kind := range cluster.StoreKinds {
+		config.GetStore(kind).ShardCount = 4
+	}
+	encoder := AcquireEncoder(entry.NewLayout(config))
+	defer encoder.Release()
+	request, err := ConvertEraseRequest(&genpinv1.EraseRequest{EntityIds: []string{"ann"}})
+	require.NoError(t, err)
+	rules := Rules{Schema: schema.NewIndex(&genpinv1.Schema{}), FormatVersion: format.V4}
+	require.Nil(t, encoder.EncodeAppend(rules, request, 0))
+	shardCount := 0
+	for range encoder.IterateSections() {
+		shardCount++
+	}
+	require.Equal(t, 1+4+1, shardCount)
+
+	chunk := &genpinv1.BackfillChunk{Store: genpinv1.Store_STORE_GRAPH, Events: request.Transactions[0].Events}
+	require.ErrorContains(t, encoder.EncodeChunk(rules, chunk), "append this event instead")
+
+	config.Stores.Graph.MissingCapabilities = []cluster.Capability{cluster.CapabilityErasure}
+	rules.StoreWithoutErasure = config.FindStoreWithoutErasure()
+	require.ErrorContains(t, encoder.EncodeAppend(rules, request, 0), "stores.graph.missing_capabilities")
+
+	rules.FormatVersion = 0
+	require.Equal(t, apierror.UpgradeIncomplete, rules.CheckForwardedAppend(request).Reason)
+
+	for _, ids := range [][]string{nil, {"ann", ""}} {
+		_, err := ConvertEraseRequest(&genpinv1.EraseRequest{EntityIds: ids})
+		require.ErrorContains(t, err, "entity_ids")
+	}
+}
