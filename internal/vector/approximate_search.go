@@ -18,6 +18,8 @@ type approximateSearch struct {
 
 	// The remaining fields are scratch memory.
 	recordMatches, segmentMatches bitmap
+	matchingRows                  []uint32
+	summaries                     []rowSummary
 	filterScratch                 [limits.MaxPredicateDepth]bitmap
 	finalists                     []capped.Finalist
 	ranked                        []rankedRow

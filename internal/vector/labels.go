@@ -66,6 +66,16 @@ func (b bitmap) iterateWords(rows span) iter.Seq2[uint32, uint64] {
 	}
 }
 
+// appendRows appends the members that are in rows.
+func (b bitmap) appendRows(members []uint32, rows span) []uint32 {
+	for first, word := range b.iterateWords(rows) {
+		for ; word != 0; word &= word - 1 {
+			members = append(members, first+uint32(bits.TrailingZeros64(word)))
+		}
+	}
+	return members
+}
+
 func (b bitmap) countRows(rows span) (count int) {
 	if rows.start >= rows.end {
 		return 0

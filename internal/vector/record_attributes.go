@@ -1,7 +1,6 @@
 package vector
 
 import (
-	"math/bits"
 	"time"
 
 	"github.com/bilmora/genpin/internal/predicate"
@@ -91,17 +90,20 @@ func (a *approximateSearch) addMatchingRecords(source *segment) {
 	}
 	rowCount := source.rowCount.Load()
 	source.evaluateFilters(a.search, &a.segmentMatches, a.filterScratch[:])
+	// Copying the summaries in a loop without a branch on them overlaps their cache misses.
+	a.matchingRows = a.segmentMatches.appendRows(a.matchingRows[:0], span{0, rowCount})
+	a.summaries = resizeSlice(a.summaries, len(a.matchingRows))
+	for i, row := range a.matchingRows {
+		a.summaries[i] = source.rows[row]
+	}
 	generation := source.encodeGeneration(a.generation)
-	for first, word := range a.segmentMatches.iterateWords(span{0, rowCount}) {
-		for ; word != 0; word &= word - 1 {
-			summary := &source.rows[first+uint32(bits.TrailingZeros64(word))]
-			if !summary.mayBeVisible(generation) {
-				continue
-			}
-			if missingCount := int(summary.record/64) + 1 - len(a.recordMatches); missingCount > 0 {
-				a.recordMatches = append(a.recordMatches, make(bitmap, missingCount)...)
-			}
-			a.recordMatches.add(uint32(summary.record))
+	for _, summary := range a.summaries {
+		if !summary.mayBeVisible(generation) {
+			continue
 		}
+		if missingCount := int(summary.record/64) + 1 - len(a.recordMatches); missingCount > 0 {
+			a.recordMatches = append(a.recordMatches, make(bitmap, missingCount)...)
+		}
+		a.recordMatches.add(uint32(summary.record))
 	}
 }

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -174,11 +175,16 @@ func (s *scheduler) runPassLocked() bool {
 	ranges := s.takeQueriesLocked(make([]callRange, 0, 4), queryCount)
 	s.passCount++
 	s.startHelpersLocked()
+	isSaturated := s.idleCoreCount == 0 && s.queuedCount > 0
 	s.mutex.Unlock()
 
 	start := time.Now()
 	s.answerRanges(ranges)
 	sample := min(time.Since(start)/time.Duration(queryCount), maxQueryDuration)
+	if isSaturated {
+		// A caller that this pass has woken would otherwise wait for a processor until the queue is empty.
+		runtime.Gosched()
+	}
 
 	s.mutex.Lock()
 	s.queryDuration += (sample - s.queryDuration) / durationGainDivisor

@@ -15,8 +15,6 @@ const (
 	uncappedGroupCount = 6
 	groupMargin        = 0.16
 	groupSlope         = 1.25
-	// centroidMargin is added to the estimate of a centroid, in standard deviations of its error.
-	centroidMargin = 1.0
 	// There are levelCount levels from the highest cap of a centroid to the mean score of the groups.
 	levelCount     = 24
 	minLevelStep   = 16
@@ -214,8 +212,9 @@ func (r *route) rankGroups() {
 	}
 }
 
+// newGroupTask gives the estimate of a centroid no margin. One would score more centroids than it saves lists.
 func (r *route) newGroupTask(group uint32) kernel.ScanTask {
-	return r.scanner.newTask(r.groupScores[group], r.groupCaps[group], centroidMargin)
+	return r.scanner.newTask(r.groupScores[group], r.groupCaps[group], 0)
 }
 
 // scanGroups adds the groups with a cap from lowest to highest to r.tasks and r.caps.

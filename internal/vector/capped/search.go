@@ -32,7 +32,7 @@ const (
 	shallowMarginStep = 0.006
 	// The margin of an entry, in standard deviations of its error, rises with the effort too. A low one loses rows
 	// near the threshold from every query, whereas a low list margin loses the best rows of a few.
-	minCodeMargin  = 0.5
+	minCodeMargin  = 0.6
 	codeMarginStep = 0.025
 	// The error of an int8 estimate is below estimateMargin over the square root of the width, at 4 standard deviations.
 	estimateMargin = 0.03
@@ -43,7 +43,7 @@ const (
 // These constants affect only the time of a search.
 const (
 	// The first round of a search scans minRoundBlocks blocks, and each further one twice as many, up to maxRoundBlocks.
-	minRoundBlocks = 16
+	minRoundBlocks = 48
 	maxRoundBlocks = 256
 	// refineBatchRows is the number of candidates that are scored between two updates of the threshold.
 	refineBatchRows = 32

@@ -324,7 +324,7 @@ func TestRankingHasFixedBits(t *testing.T) {
 				}
 			}
 		}
-		require.Equal(t, "fce9ed56", fmt.Sprintf("%08x", checksum.Sum32()), kernels.Name)
+		require.Equal(t, "4ef9ade5", fmt.Sprintf("%08x", checksum.Sum32()), kernels.Name)
 	}
 }
 
