@@ -232,6 +232,7 @@ func (e *DiskEngine) Apply(generation uint64, m Mutation) (bool, error) {
 		e.active = newMemtable(generation)
 		e.changeView(func(next *diskView) { next.memtables = slices.Insert(next.memtables, 0, e.active) })
 	}
+	e.active.addBucket(e.hashKey(m.Key))
 	if _, err := e.active.engine.Apply(generation, m); err != nil {
 		return false, err
 	}

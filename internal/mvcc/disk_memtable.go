@@ -5,12 +5,29 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync/atomic"
 )
+
+// memtableFilterWords gives a few bits to each key of a full memtable.
+const memtableFilterWords = 2048
 
 // memtable holds the versions of a disk engine that are not yet in its trees.
 type memtable struct {
 	engine          *memoryEngine
 	firstGeneration uint64
+	// filter has a bit set for the bucket of each key. It spares most other keys the cache misses of a search of engine.
+	filter [memtableFilterWords]atomic.Uint64
+}
+
+// addBucket must precede the first mutation of a key in bucket.
+func (m *memtable) addBucket(bucket uint64) {
+	if !m.mayHaveBucket(bucket) {
+		m.filter[bucket/64%memtableFilterWords].Or(1 << (bucket % 64))
+	}
+}
+
+func (m *memtable) mayHaveBucket(bucket uint64) bool {
+	return m.filter[bucket/64%memtableFilterWords].Load()&(1<<(bucket%64)) != 0
 }
 
 func newMemtable(firstGeneration uint64) *memtable {
@@ -37,7 +54,7 @@ func (c *memtableCursor) start(table *memtable, span *subkeySpan, generation uin
 	c.table = table
 	c.entries = nil
 	c.resumeSubkey = append(c.resumeSubkey[:0], span.start...)
-	c.hasMore = table.firstGeneration <= generation
+	c.hasMore = table.firstGeneration <= generation && table.mayHaveBucket(span.bucket)
 	return c.advance(span, generation)
 }
 

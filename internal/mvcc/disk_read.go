@@ -15,6 +15,8 @@ var errStop = errors.New("mvcc: the visit is complete")
 // above start.
 type subkeySpan struct {
 	key, start, prefix []byte
+	// bucket is that of key. Only memtables need it.
+	bucket uint64
 	// isPoint makes the span end after (key, start), and isUnbounded with the bucket.
 	isPoint, isUnbounded bool
 }
@@ -103,20 +105,44 @@ func (e *DiskEngine) Scan(key []byte, generation uint64, options ScanOptions, ro
 
 // Prefetch implements Reader, for the memtables only. See DiskSession.Bind and Preload.
 func (e *DiskEngine) Prefetch(key []byte, stage PrefetchStage) {
-	if view := e.view.Load(); view != nil {
-		for _, table := range view.memtables {
+	e.prefetchMemtables(key, e.hashKey(key), stage)
+}
+
+func (e *DiskEngine) prefetchMemtables(key []byte, bucket uint64, stage PrefetchStage) {
+	view := e.view.Load()
+	if view == nil {
+		return
+	}
+	for _, table := range view.memtables {
+		if table.mayHaveBucket(bucket) {
 			table.engine.Prefetch(key, stage)
 		}
 	}
 }
 
+// prefetchKey covers the slots of the index and of the cache. The block is a third miss, which prefetchRoots covers.
 func (s *DiskSession) prefetchKey(e *DiskEngine, key []byte, stage PrefetchStage) {
-	e.Prefetch(key, stage)
+	bucket := e.hashKey(key)
+	e.prefetchMemtables(key, bucket, stage)
 	if stage == prefetchBucket {
-		e.index.Prefetch(e.hashKey(key))
-	} else if root := location(e.index.Get(e.hashKey(key))); root != 0 {
-		s.prefetchBlock(e.describeBlock(root))
+		e.index.Prefetch(bucket)
+	} else if read := e.describeBlock(location(e.index.Get(bucket))); read.segment != nil {
+		e.pool.cache.PrefetchSlot(read.getCacheKey())
+		s.roots = append(s.roots, read)
 	}
+}
+
+// prefetchRoots begins each read. It completes the calls of prefetchKey since the previous one.
+func (s *DiskSession) prefetchRoots() {
+	for _, read := range s.roots {
+		s.prefetchBlock(read)
+	}
+	s.clearRoots()
+}
+
+func (s *DiskSession) clearRoots() {
+	clear(s.roots)
+	s.roots = s.roots[:0]
 }
 
 // runRead calls read until it has found every segment and memtable that it needs, and validates its result.
@@ -153,24 +179,25 @@ func (s *DiskSession) get(e *DiskEngine, key, subkey []byte, generation uint64, 
 
 // findVersion returns the version of (key, subkey) that generation sees, or nil. It is valid until the next read.
 func (s *DiskSession) findVersion(e *DiskEngine, key, subkey []byte, generation uint64) (found *nodeEntry, err error) {
+	s.prefetchRoots()
+	span := subkeySpan{key: key, start: subkey, bucket: e.hashKey(key), isPoint: true}
 	err = e.runRead(generation, func(view *diskView) error {
-		found, err = s.findVersionInView(e, view, key, subkey, generation)
+		s.span = span
+		found, err = s.findVersionInView(e, view, generation)
 		return err
 	})
 	return found, err
 }
 
-func (s *DiskSession) findVersionInView(
-	e *DiskEngine, view *diskView, key, subkey []byte, generation uint64,
-) (found *nodeEntry, err error) {
-	s.span = subkeySpan{key: key, start: subkey, isPoint: true}
+// findVersionInView is findVersion of s.span, which must be a point.
+func (s *DiskSession) findVersionInView(e *DiskEngine, view *diskView, generation uint64) (found *nodeEntry, err error) {
 	for index, table := range view.memtables {
 		cursor := &s.cursors[index]
 		if err := cursor.start(table, &s.span, generation); err != nil || cursor.isValid {
 			return &cursor.current, err
 		}
 	}
-	err = s.visitBucket(e, e.hashKey(key), func(newest *nodeEntry) error {
+	err = s.visitBucket(e, s.span.bucket, func(newest *nodeEntry) error {
 		found = newest
 		return errStop
 	})
@@ -289,6 +316,7 @@ type diskScan struct {
 }
 
 func (s *DiskSession) scan(e *DiskEngine, key []byte, generation uint64, options *ScanOptions, rows *Rows) (bool, error) {
+	s.prefetchRoots()
 	scan := diskScan{session: s, engine: e, generation: generation, options: options, rows: rows}
 	err := e.runRead(generation, func(view *diskView) error { return scan.run(view, key) })
 	return rows.finishScan(scan.more, err)
@@ -298,8 +326,10 @@ func (d *diskScan) run(view *diskView, key []byte) error {
 	s := d.session
 	d.rows.Reset()
 	d.more = false
+	bucket := d.engine.hashKey(key)
 	if d.options.IncludesEmptySubkey {
-		found, err := s.findVersionInView(d.engine, view, key, nil, d.generation)
+		s.span = subkeySpan{key: key, bucket: bucket, isPoint: true}
+		found, err := s.findVersionInView(d.engine, view, d.generation)
 		if err != nil {
 			return err
 		}
@@ -315,7 +345,7 @@ func (d *diskScan) run(view *diskView, key []byte) error {
 	if startGeneration == 0 {
 		s.startSubkey = append(s.startSubkey, 0)
 	}
-	s.span = subkeySpan{key: key, start: s.startSubkey, prefix: d.options.Prefix}
+	s.span = subkeySpan{key: key, start: s.startSubkey, prefix: d.options.Prefix, bucket: bucket}
 	if !s.span.hasSubkey(s.startSubkey) {
 		return nil
 	}
@@ -325,7 +355,7 @@ func (d *diskScan) run(view *diskView, key []byte) error {
 			return err
 		}
 	}
-	if err := s.visitBucket(d.engine, d.engine.hashKey(key), d.addTreeEntry); err != nil || d.more {
+	if err := s.visitBucket(d.engine, bucket, d.addTreeEntry); err != nil || d.more {
 		return err
 	}
 	if _, err := d.addMemtableVersions(nil); !errors.Is(err, errStop) {

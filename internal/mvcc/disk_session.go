@@ -57,6 +57,8 @@ type DiskSession struct {
 	IsNonBlocking bool
 	purpose       ReadPurpose
 
+	// roots are those of the keys that Prefetch has got since the last read.
+	roots        []blockRead
 	pending      []blockRead
 	pendingBytes int
 	// loaded has the payloads that were read since the last Reset, by cache key. They lie in buffers of loadedBytes.
@@ -90,6 +92,7 @@ func (s *DiskSession) releaseToPool() {
 
 // Reset forgets the blocks and the readers of the session.
 func (s *DiskSession) Reset() {
+	s.clearRoots()
 	s.clearPending()
 	s.forgetLoaded()
 	clear(s.readers)
