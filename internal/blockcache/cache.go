@@ -90,6 +90,11 @@ func (c *Cache) Add(key uint64, block []byte, priority int) {
 	c.usedBytes.Add(byteCount)
 }
 
+// HasRoom reports whether a block of length bytes could be added without an eviction.
+func (c *Cache) HasRoom(length int) bool {
+	return c.usedBytes.Load()+int64(length)+blockOverheadBytes <= c.capacityBytes
+}
+
 func (c *Cache) advanceHandLocked() {
 	c.hand += handStride
 	key, stored := c.table.Sample(c.hand)

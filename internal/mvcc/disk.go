@@ -29,6 +29,10 @@ const (
 	// priority shows that the block has been found in the cache.
 	writerPriority = blockcache.ReadPriority - 1
 
+	// A replay takes as long for a mutation, and for the read of a block, as for this many bytes of log.
+	mutationReplayCost = 32
+	readReplayCost     = 448
+
 	defaultLeafBytes    = 32 << 10
 	defaultSegmentBytes = 1 << offsetBits
 )
@@ -112,6 +116,7 @@ type DiskEngine struct {
 	superseded, tombstones garbageLedger
 	writerSession          DiskSession
 	imported               diskImport
+	replayCost             int64
 
 	// lastSegmentNumber, like the writer's methods of index and the counters of the segments, belongs to the Flush in
 	// progress, or to the writer while there is none.
@@ -217,6 +222,10 @@ func (e *DiskEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	e.replayCost += mutationReplayCost
+	if e.writerSession.leafBytes > 0 {
+		e.replayCost += readReplayCost
+	}
 	var newest versionInfo
 	if found != nil && !e.isCollected(found) {
 		newest = describeMutation(found.generation, &Mutation{Key: m.Key, Subkey: m.Subkey, Value: found.value})
@@ -241,6 +250,14 @@ func (e *DiskEngine) Apply(generation uint64, m Mutation) (bool, error) {
 	e.recordGarbage(written, newest)
 	e.dirtyBytes.Add(int64(written.size + entryOverheadBytes + e.writerSession.leafBytes))
 	return true, nil
+}
+
+// TakeReplayCost estimates the time, in bytes of log, in which a restarted engine would repeat the calls of Apply since
+// the previous call. A new key, and a row that is in a memtable, need no read. It belongs to the writer.
+func (e *DiskEngine) TakeReplayCost() int64 {
+	cost := e.replayCost
+	e.replayCost = 0
+	return cost
 }
 
 // isCollected reports whether newest, the newest version of its subkey, is a tombstone that counts as removed.

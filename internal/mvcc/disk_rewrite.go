@@ -12,8 +12,7 @@ const (
 	maxNodeEntries = 64
 	// A history block ends once it exceeds 1/historyBlockDivisor of a leaf's size.
 	historyBlockDivisor = 8
-	// Only reads with a lease need history, and only for a while, so it has a lower priority in the cache than
-	// its bucket. That of a bucket without priority is not cached.
+	// Only reads with a lease need history, and only for a while, so it has a lower priority in the cache than its bucket.
 	historyPriorityDivisor = 4
 	// prefetchDistance is the number of elements by which the loads into the processor's cache precede a loop.
 	prefetchDistance = 16
@@ -456,15 +455,24 @@ func (r *rewriter) addBlock(w *segmentWriter, kind itemKind, generation uint64) 
 	}
 	w.segment.generation = max(w.segment.generation, generation)
 	r.writtenBytes += int64(len(r.payload))
-	if r.isCached && (!w.isHistory || r.priority > 0) {
-		priority := r.priority
-		if w.isHistory {
-			priority /= historyPriorityDivisor
-		}
-		r.engine.pool.cache.Add(w.segment.getCacheKey(written.getOffset()), r.payload, priority)
-		r.engine.pool.cache.PrefetchSlot(w.segment.getCacheKey(w.getOffset()))
+	if r.isCached {
+		r.cacheBlock(w, written)
 	}
 	return written, nil
+}
+
+// cacheBlock caches r.payload, which w has written last. It evicts others only for a bucket that has a priority.
+func (r *rewriter) cacheBlock(w *segmentWriter, written location) {
+	cache := r.engine.pool.cache
+	if r.priority == 0 && !cache.HasRoom(len(r.payload)) {
+		return
+	}
+	priority := r.priority
+	if w.isHistory {
+		priority /= historyPriorityDivisor
+	}
+	cache.Add(w.segment.getCacheKey(written.getOffset()), r.payload, priority)
+	cache.PrefetchSlot(w.segment.getCacheKey(w.getOffset()))
 }
 
 // prepareSegment gives w a segment that is not full.

@@ -46,8 +46,15 @@ const (
 func (p ReadPurpose) String() string { return [...]string{"query", "commit", "flush", "transfer"}[p] }
 
 // getMaxBytesInFlight keeps a session's bursts short, because a disk serves its queue in order and queries wait behind them.
-func (p ReadPurpose) getMaxBytesInFlight() int {
-	return [...]int{256 << 10, 96 << 10, 64 << 10, 64 << 10}[p]
+// A commit's depth grows with requestCount, so that it gets a larger share of a saturated disk once it has fallen behind.
+func (p ReadPurpose) getMaxBytesInFlight(requestCount int) int {
+	switch p {
+	case ReadForQuery:
+		return 64 * blockio.Alignment
+	case ReadForCommit:
+		return max(24, requestCount/4) * blockio.Alignment
+	}
+	return 16 * blockio.Alignment
 }
 
 // DiskSession is the state of one goroutine's reads from the disk engines of one DiskPool. It collects the blocks that
@@ -208,7 +215,7 @@ func (s *DiskSession) loadPending() (err error) {
 	s.planRequests()
 	pool := s.pending[0].engine.pool
 	pool.readCounts[s.purpose].Add(uint64(len(s.requests)))
-	pool.reader.ReadAll(s.requests, s.purpose.getMaxBytesInFlight())
+	pool.reader.ReadAll(s.requests, s.purpose.getMaxBytesInFlight(len(s.requests)))
 	for index := range s.pending {
 		read := &s.pending[index]
 		err = cmp.Or(s.acceptBlock(read, &s.requests[read.requestIndex]), err)

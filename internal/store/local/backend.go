@@ -108,8 +108,9 @@ func (b *Backend) finishCommit(batch *genpinv1.CommitBatch) {
 
 // addReplayCost counts a record of recordBytes that has been applied.
 func (b *Backend) addReplayCost(recordBytes int) {
-	b.disk.replayCost.Add(int64(recordBytes) + mutationReplayCost*b.data.mutationCount)
-	b.data.mutationCount = 0
+	if engine := b.data.diskEngine; engine != nil {
+		b.disk.replayCost.Add(int64(recordBytes) + engine.TakeReplayCost())
+	}
 }
 
 // Collect implements storekit.Backend.

@@ -27,8 +27,6 @@ type dataset struct {
 	// group is a buffer of applyMutations.
 	group     []storekit.Mutation
 	preloader preloader
-	// mutationCount is the number of mutations that were applied and are not yet in Disk.replayCost.
-	mutationCount int64
 
 	generation         uint64
 	backfillGeneration uint64
@@ -154,7 +152,6 @@ func (d *dataset) applyMutations(slice *genpinv1.GenerationSlice) error {
 func (d *dataset) applyGroup(generation uint64, group []storekit.Mutation) error {
 	// The buffers must not keep a large batch alive.
 	defer clear(group)
-	d.mutationCount += int64(len(group))
 	if d.diskEngine != nil {
 		d.preloader.advance(d.diskEngine, len(group))
 	}

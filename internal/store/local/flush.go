@@ -18,10 +18,9 @@ import (
 )
 
 const (
-	// A host's replay cost is the size of its log records plus mutationReplayCost for each mutation, which may read from
-	// the disk. A shard is flushed once that has grown by maxReplayCost, which bounds the time of a restart and the memtables.
-	mutationReplayCost = 256
-	maxReplayCost      = 48 << 20
+	// A host's replay cost is the size of its log records plus mvcc.DiskEngine.TakeReplayCost. A shard is flushed
+	// once that has grown by maxReplayCost, which bounds the time of a restart and the memtables.
+	maxReplayCost = 48 << 20
 	// maxDirtyBytes bounds what one flush writes, where small changes rewrite large blocks.
 	maxDirtyBytes = 128 << 20
 	// The writer waits for a flush while the next one is overdue by maxOverdueFactor.
