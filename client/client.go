@@ -170,6 +170,11 @@ func (c *Client) MoveShards(ctx context.Context, request *genpinv1.MoveShardsReq
 	return callAdmin(ctx, c, genpinv1.AdminServiceClient.MoveShards, request)
 }
 
+// SplitShards doubles the shards of a store. GetStatus shows the progress among the moves.
+func (c *Client) SplitShards(ctx context.Context, request *genpinv1.SplitShardsRequest) (*genpinv1.SplitShardsResponse, error) {
+	return callAdmin(ctx, c, genpinv1.AdminServiceClient.SplitShards, request)
+}
+
 // WatchGenerations calls onPublished with increasing published generations until ctx ends.
 func (c *Client) WatchGenerations(ctx context.Context, onPublished func(generation uint64)) error {
 	var newest uint64

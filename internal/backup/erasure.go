@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/bilmora/genpin/internal/cluster"
 )
 
 // erasedSeparator follows the random part of a backup's id, and precedes a generation: the backup has nothing that was
@@ -30,15 +32,22 @@ func (r *Repository) parseErasedGeneration(key string) (generation uint64) {
 func (r *Repository) SetErasedGeneration(generation uint64) { r.erasedGeneration = generation }
 
 // FindUnerasedGeneration returns the newest generation of an object, verified or not, that may have something that was
-// deleted or replaced at or before erasedGeneration, or 0. Two backups above the result remove all those objects.
+// deleted or replaced at or before erasedGeneration, or 0. Two backups above the result remove all those objects, and
+// RemoveReplacedBackups those of the shard's ancestors, which count too.
 func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneration uint64) (newest uint64, _ error) {
-	keys, err := r.listKeys(ctx)
-	for _, key := range keys {
-		if generation, isValid := r.parseGeneration(key); isValid && r.parseErasedGeneration(key) < erasedGeneration {
-			newest = max(newest, generation)
+	for splitCount := range r.shard.SplitCount + 1 {
+		owner := r.getRelative(cluster.GetShardID(r.shard).GetAncestor(splitCount))
+		keys, err := owner.listKeys(ctx)
+		if err != nil {
+			return 0, err
+		}
+		for _, key := range keys {
+			if generation, isValid := owner.parseGeneration(key); isValid && owner.parseErasedGeneration(key) < erasedGeneration {
+				newest = max(newest, generation)
+			}
 		}
 	}
-	return newest, err
+	return newest, nil
 }
 
 // HasGenerationBefore reports whether a segment, or what a writer has left of one, has a generation below generation.

@@ -28,8 +28,8 @@ const (
 )
 
 func newShardsCommand() *cobra.Command {
-	command := newParentCommand("shards", "Move shards between store hosts while the cluster serves")
-	command.AddCommand(newDrainCommand(), newMoveCommand(), newRebalanceCommand())
+	command := newParentCommand("shards", "Move shards between store hosts, or split them, while the cluster serves")
+	command.AddCommand(newDrainCommand(), newMoveCommand(), newRebalanceCommand(), newSplitCommand())
 	return command
 }
 
@@ -81,13 +81,18 @@ func newRebalanceCommand() *cobra.Command {
 		Use:   "rebalance feature|graph|document",
 		Short: "Even the hosts of a store out by size and load, which also fills new hosts",
 		Args:  cobra.ExactArgs(1),
-	}, request, func(arguments []string) error {
-		request.RebalancedStore = genpinv1.Store(genpinv1.Store_value["STORE_"+strings.ToUpper(arguments[0])])
-		if request.RebalancedStore == genpinv1.Store_STORE_UNSPECIFIED {
-			return fmt.Errorf("store %q must be feature, graph or document", arguments[0])
-		}
-		return nil
+	}, request, func(arguments []string) (err error) {
+		request.RebalancedStore, err = parseStoreName(arguments[0])
+		return err
 	})
+}
+
+func parseStoreName(name string) (genpinv1.Store, error) {
+	store := genpinv1.Store(genpinv1.Store_value["STORE_"+strings.ToUpper(name)])
+	if store == genpinv1.Store_STORE_UNSPECIFIED {
+		return 0, fmt.Errorf("store %q must be feature, graph or document", name)
+	}
+	return store, nil
 }
 
 // newPlacementCommand makes command send request, which its flags and parseArguments fill, and wait for the moves.
@@ -250,6 +255,8 @@ func formatMoveState(move *genpinv1.ShardMove) string {
 	switch {
 	case move.Phase == genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_COPYING:
 		return fmt.Sprintf("%s, %s of about %s", state, humanize.IBytes(move.CopiedBytes), humanize.IBytes(move.TotalBytes))
+	case move.Obstacle != "":
+		return state + ", paused: " + move.Obstacle
 	case move.Phase != genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_KEEPING:
 		return state
 	case len(move.AwaitedNodes) == 0:

@@ -183,6 +183,8 @@ func divideReport(report *genpinv1.ReplicaReport, partCount, partIndex uint32) *
 	}
 	getShare := func(total uint64) uint64 { return (total + uint64(partIndex)) / uint64(partCount) }
 	part := proto.CloneOf(report)
+	// The host checks only the backups of the whole, and the parts may have their own.
+	part.BackupsErasedGeneration = 0
 	part.LiveBytes = getShare(report.LiveBytes)
 	part.QueryCount = getShare(report.QueryCount)
 	part.AppliedMutationCount = getShare(report.AppliedMutationCount)

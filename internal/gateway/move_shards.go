@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -12,14 +13,27 @@ import (
 )
 
 const (
-	// MoveShards gets coordinatorAttemptTimeout on each coordinator, and coordinatorTimeout in all, which outlasts an election.
+	// A call of PlacementService gets coordinatorAttemptTimeout on each coordinator, and coordinatorTimeout in all, which outlasts an election.
 	coordinatorAttemptTimeout = 3 * time.Second
 	coordinatorTimeout        = 15 * time.Second
 	coordinatorRetryDelay     = 20 * time.Millisecond
 )
 
-// MoveShards tries the coordinators in turn, until the leader gives a definite answer.
+// MoveShards implements AdminService.
 func (s *adminService) MoveShards(ctx context.Context, request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
+	return callPlacementService(ctx, s, genpinv1.PlacementServiceClient.MoveShards, request)
+}
+
+// SplitShards implements AdminService.
+func (s *adminService) SplitShards(ctx context.Context, request *genpinv1.SplitShardsRequest) (*genpinv1.SplitShardsResponse, error) {
+	return callPlacementService(ctx, s, genpinv1.PlacementServiceClient.SplitShards, request)
+}
+
+// callPlacementService tries the coordinators in turn, until the leader gives a definite answer.
+func callPlacementService[Request, Response any](
+	ctx context.Context, s *adminService,
+	call func(genpinv1.PlacementServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
 	members := s.node.GetMembers().Coordinators.ListMembers()
@@ -29,7 +43,7 @@ func (s *adminService) MoveShards(ctx context.Context, request *genpinv1.MoveSha
 			return nil, err
 		}
 		attemptContext, cancelAttempt := context.WithTimeout(ctx, coordinatorAttemptTimeout)
-		response, err := genpinv1.NewPlacementServiceClient(connection).MoveShards(attemptContext, request)
+		response, err := call(genpinv1.NewPlacementServiceClient(connection), attemptContext, request)
 		cancelAttempt()
 		if err == nil {
 			return response, nil

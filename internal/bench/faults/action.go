@@ -68,6 +68,9 @@ var actions = map[string]action{
 	"remove-member":  {"NODES", (*execution).removeMember, true},
 	"await-members":  {"", (*execution).awaitMembers, true},
 
+	"split":        {"NODES", (*execution).splitStore, false},
+	"await-splits": {"", (*execution).awaitSplits, false},
+
 	"copy-disk":     {"NODES", (*execution).copyDisks, true},
 	"restore-disk":  {"NODES", (*execution).restoreDisks, true},
 	"erase-disk":    {"NODES", (*execution).eraseDisks, true},

@@ -121,14 +121,16 @@ func listReplicaKeys(nodes []*cluster.Node) (keys []replicaKey) {
 	return keys
 }
 
-// listReplicaStatuses returns what the coordinator leader knows of each connected replica.
+// listReplicaStatuses returns what the coordinator leader knows of each connected replica of the cluster file. The part that
+// is furthest behind stands for one that has been split.
 func (r *runner) listReplicaStatuses(ctx context.Context) (map[replicaKey]*genpinv1.ReplicaStatus, error) {
 	status, err := r.getLeaderStatus(ctx, coordinatorGroup)
 	replicas := map[replicaKey]*genpinv1.ReplicaStatus{}
 	for _, replica := range status.coordinator.GetReplicas() {
-		if replica.IsConnected {
-			identity := replica.Report.Identity
-			replicas[replicaKey{identity.Node, int(identity.Shard)}] = replica
+		identity := replica.Report.Identity
+		key := replicaKey{identity.Node, int(cluster.GetShardID(identity).GetAncestor(0).Index)}
+		if other := replicas[key]; replica.IsConnected && (other == nil || replica.Report.DurableGeneration < other.Report.DurableGeneration) {
+			replicas[key] = replica
 		}
 	}
 	return replicas, err

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -59,6 +58,7 @@ type follower struct {
 	host *Host
 	// members are ascending by shard.
 	members     []*member
+	divider     *sliceDivider
 	inbox       *inbox
 	subscribers []*subscriber
 	wake        chan struct{}
@@ -72,7 +72,7 @@ type follower struct {
 	// delayed holds the batches that admitter has refused, or nil. Floors are still committed, so that history is collected.
 	delayed *filledBatches
 
-	// The buffers of a step. generationSlices is indexed like members.
+	// The buffers of a step. generationSlices is indexed like divider.initialShards.
 	generationSlices []pendingSlice
 	backends         []storekit.Backend
 	batches          []*genpinv1.CommitBatch
@@ -93,19 +93,22 @@ func findOldestState(members []*member) *genpinv1.ReplicaState {
 
 // startFollower takes ownership of members. handleEnd is called once the follower has ended.
 func startFollower(ctx context.Context, h *Host, members []*member, handleEnd func()) *follower {
-	slices.SortFunc(members, func(a, b *member) int { return cmp.Compare(a.Identity.Shard, b.Identity.Shard) })
-	var shards []uint32
+	slices.SortFunc(members, func(a, b *member) int { return a.ID.Compare(b.ID) })
+	var identities []*genpinv1.ShardIdentity
 	for _, m := range members {
-		shards = append(shards, m.Identity.Shard)
+		identities = append(identities, m.Identity)
 	}
+	divider := newSliceDivider(identities)
+	shards := divider.initialShards
 	setCount := len(h.node.Config.Outbox.Sets)
 	f := &follower{
 		host:             h,
 		members:          members,
-		inbox:            newInbox(findOldestState(members), setCount, len(members)),
+		inbox:            newInbox(findOldestState(members), setCount, len(shards)),
+		divider:          divider,
 		wake:             make(chan struct{}, 1),
 		stopped:          make(chan struct{}),
-		generationSlices: make([]pendingSlice, len(members)),
+		generationSlices: make([]pendingSlice, len(shards)),
 		results:          make([]error, len(members)),
 	}
 	f.admitter, _ = members[0].Backend.(commitAdmitter)
@@ -342,7 +345,7 @@ func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 	for !hasMore {
 		historyID, through, isFound := f.inbox.takeGeneration(f.generationSlices)
 		mutationCount := 0
-		for index, slice := range f.generationSlices {
+		for index, slice := range f.divider.divideSlices(f.generationSlices) {
 			batch := &batches[index]
 			if through <= batch.ThroughGeneration {
 				continue

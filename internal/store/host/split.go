@@ -1,8 +1,8 @@
 package host
 
 import (
+	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -186,15 +186,16 @@ func (h *Host) updateSplitObstacle() {
 	h.splitObstacle.Store(&obstacle)
 }
 
-// addPendingShards makes the report of held keep the log that its pending halves need.
+// addPendingShards makes the report of held keep the log that its pending halves need, and wait for their erasure.
 func (t *shardTable) addPendingShards(held *heldShard, report *genpinv1.ReplicaReport) {
 	for _, half := range t.pending {
 		if !held.ID.Contains(half.ID) {
 			continue
 		}
-		generations := []uint64{report.RestoreGeneration, half.BuildReport().RestoreGeneration}
-		if generations = slices.DeleteFunc(generations, func(generation uint64) bool { return generation == 0 }); len(generations) > 0 {
-			report.RestoreGeneration = slices.Min(generations)
+		halfReport := half.BuildReport()
+		report.ErasedGeneration = min(report.ErasedGeneration, halfReport.ErasedGeneration)
+		if generation := halfReport.RestoreGeneration; generation != 0 {
+			report.RestoreGeneration = min(cmp.Or(report.RestoreGeneration, generation), generation)
 		}
 	}
 }

@@ -14,6 +14,9 @@ import (
 	"github.com/bilmora/genpin/test/audit/history"
 )
 
+// maxSplitCount bounds the splits of each store by RunSplits.
+const maxSplitCount = 2
+
 // Operator acts through the admin API alone, so its cluster may run on other machines.
 type Operator struct {
 	Config *cluster.Config
@@ -45,6 +48,25 @@ func (o *Operator) recordFault(kind, target string) {
 func (o *Operator) RunMoves(load context.Context, random *rand.Rand, maxInterval time.Duration) {
 	for wait.Sleep(load, drawDuration(random, maxInterval)) == nil {
 		o.moveShards(load, random)
+	}
+}
+
+// RunSplits splits random stores at random times, at most maxInterval apart, until load ends. It does not wait for a split,
+// and ignores a refusal, as while a host is down.
+func (o *Operator) RunSplits(load context.Context, random *rand.Rand, maxInterval time.Duration) {
+	for wait.Sleep(load, drawDuration(random, maxInterval)) == nil {
+		status, _ := o.fetchStatus(load)
+		shards := findLeader(status).FindStoreShards(genpinv1.Store_STORE_FEATURE + genpinv1.Store(random.IntN(len(cluster.StoreKinds))))
+		admin, err := o.dialAdmin()
+		if err != nil || shards == nil || shards.SplitCount >= maxSplitCount {
+			continue
+		}
+		ctx, cancel := context.WithTimeout(load, adminTimeout)
+		response, err := admin.SplitShards(ctx, &genpinv1.SplitShardsRequest{Store: shards.Store, ShardCount: 2 * shards.ShardCount})
+		cancel()
+		if err == nil {
+			o.recordFault("shard split", fmt.Sprintf("%v to %d shards", response.Store, response.ShardCount))
+		}
 	}
 }
 
@@ -108,16 +130,21 @@ func listReducedNodes(status *genpinv1.ClusterStatus) (names []string) {
 
 // WaitForPlacement waits until every node serves and votes, no shard moves, and every replica is in sync.
 func (o *Operator) WaitForPlacement(ctx context.Context) error {
-	expectedCount := 0
 	for _, spec := range o.Config.ListNodes() {
 		if err := o.Dialer.WaitUntilServing(ctx, spec.Name); err != nil {
 			return err
 		}
-		expectedCount += len(spec.Shards)
 	}
 	for {
 		status, _ := o.fetchStatus(ctx)
 		leader := findLeader(status)
+		expectedCount := 0
+		for index, kind := range cluster.StoreKinds {
+			splitCount := leader.FindStoreShards(genpinv1.Store_STORE_FEATURE + genpinv1.Store(index)).GetSplitCount()
+			for _, spec := range o.Config.GetStore(kind).Replicas {
+				expectedCount += len(spec.Shards) << splitCount
+			}
+		}
 		inSyncCount := 0
 		for _, replica := range leader.GetReplicas() {
 			if replica.IsInSync && replica.IsConnected {

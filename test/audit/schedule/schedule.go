@@ -129,6 +129,12 @@ func (s *Schedule) Run(ctx, load context.Context) error {
 		}
 		return nil
 	})
+	group.Go(func() error {
+		if s.Upgrade == nil || wait.Receive(load, s.Upgrade.Done) == nil {
+			s.RunSplits(load, rand.New(rand.NewPCG(s.Seed, uint64(len(nodeSets)+3))), 2*s.Interval)
+		}
+		return nil
+	})
 	if s.CopyBackups != nil {
 		group.Go(func() error {
 			_ = wait.Sleep(load, s.CopyBackupsAfter)

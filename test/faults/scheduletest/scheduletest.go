@@ -71,6 +71,7 @@ var CasesBySchedule = map[string]Case{
 	"overload":             {Duration: 3 * time.Second, RequiredFigures: []string{"clients-2.capacity_reads_per_second", "clients-2000.second_half.goodput_percent"}},
 	"partial-failures":     {Duration: 8 * time.Second, RequiredFigures: []string{"gateway-cut-from-all.unhealthy_after_ms"}},
 	"membership":           {Duration: 10 * time.Second},
+	"split":                {Duration: 2 * time.Second, RequiredFigures: []string{"split-graph.measured.read_p99_ms"}},
 	"site-loss":            {Profile: "sites", Duration: 15 * time.Second, RequiredFigures: []string{"site-loss.unavailable_seconds"}},
 	"site-partitions":      {Profile: "sites", Duration: 10 * time.Second, RequiredFigures: []string{"slow-site.slowest_append_ms"}},
 	"misbehaving-clients":  {Duration: 8 * time.Second, RequiredFigures: []string{"large-pages.highest_gateway_rss_bytes", "waiting-reads.slowest_graph_read_ms"}},
