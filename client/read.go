@@ -19,6 +19,7 @@ import (
 )
 
 // ReadCallback receives the outcome of a read, once. It must not block, because it delays other results.
+// The callbacks of different reads may run concurrently.
 type ReadCallback func(*genpinv1.GetContextResponse, error)
 
 // EncodedReadCallback is a ReadCallback that receives a GetContextResponse in its protobuf encoding. The bytes

@@ -18,13 +18,6 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-// completion is an outcome that waits for the multiplexer's mutex to be released.
-type completion struct {
-	callback        EncodedReadCallback
-	encodedResponse []byte
-	err             error
-}
-
 // readStream is one StreamContexts call. The multiplexer's mutex guards its fields.
 type readStream struct {
 	cancel context.CancelFunc
@@ -97,9 +90,7 @@ func (m *readMultiplexer) update(callRouter func(now time.Duration)) {
 	for _, next := range messages {
 		m.sendWithoutBlocking(next.stream, next.encoded)
 	}
-	for _, next := range completions {
-		next.callback(next.encodedResponse, next.err)
-	}
+	runCompletions(completions)
 }
 
 func (m *readMultiplexer) startReads(reads ...*pendingRead) {
