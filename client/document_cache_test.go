@@ -1,11 +1,15 @@
 package client
 
 import (
+	"math/rand/v2"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
 )
@@ -50,4 +54,49 @@ func TestRangeOfEpochsStaysBoundedWhileBodiesAreReceivedAgain(t *testing.T) {
 	require.EqualValues(t, 2*maxEpochCount, state.Epoch)
 	require.Less(t, state.Epoch-state.OldestEpoch, uint32(maxEpochCount))
 	require.Equal(t, 1, cache.bodies.Len())
+}
+
+// BenchmarkDocumentCache reports what a full cache costs for a response with 20 bodies of 1 KB.
+func BenchmarkDocumentCache(b *testing.B) {
+	const heldCount = 100_000
+	text := strings.Repeat("x", 1000)
+	var response, document []byte
+	expandResponse := func(cache *DocumentCache, action genpinv1.CacheAction, drawID func() int) {
+		response = response[:0]
+		for range 20 {
+			document = wire.AppendBytes(document[:0], storewire.DocumentID, strconv.Itoa(drawID()))
+			document = wire.AppendVarint(document, fieldnumber.DocumentWrittenGeneration, 7)
+			if action == genpinv1.CacheAction_CACHE_ACTION_STORE {
+				document = wire.AppendBytes(document, storewire.DocumentText, text)
+			}
+			document = wire.AppendFixed32(document, fieldnumber.DocumentScore, 1)
+			document = wire.AppendVarint(document, fieldnumber.DocumentCacheAction, uint64(action))
+			response = wire.AppendBytes(response, fieldnumber.GetContextResponseDocuments, document)
+		}
+		response = wire.AppendVarint(response, fieldnumber.GetContextResponseCacheHistoryID, 1)
+		expander := responseExpanderPool.Get().(*responseExpander)
+		defer expander.release()
+		if _, isComplete := expander.expandResponse(cache, response); !isComplete {
+			b.Fatal("the cache lacks a body")
+		}
+	}
+	cache := NewDocumentCache(defaultDocumentCacheBytes)
+	lastID := 0
+	drawNewID := func() int {
+		lastID++
+		return lastID
+	}
+	for lastID < 3*heldCount {
+		expandResponse(cache, genpinv1.CacheAction_CACHE_ACTION_STORE, drawNewID)
+	}
+	b.Run("held", func(b *testing.B) {
+		for b.Loop() {
+			expandResponse(cache, genpinv1.CacheAction_CACHE_ACTION_LOAD, func() int { return lastID - rand.IntN(heldCount) })
+		}
+	})
+	b.Run("new", func(b *testing.B) {
+		for b.Loop() {
+			expandResponse(cache, genpinv1.CacheAction_CACHE_ACTION_STORE, drawNewID)
+		}
+	})
 }
