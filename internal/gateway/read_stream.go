@@ -204,6 +204,7 @@ func (r *readStream) appendRead(reads []*read.Read, requests *wire.Reader, now t
 	}
 	decoded := r.decodeDelayedRequest(body, now, read.LimitTimeout(time.Duration(timeoutMilliseconds)*time.Millisecond), delay)
 	decoded.ID = id
+	decoded.GateDelay = r.gateDelay
 	decoded.ShouldThrottle = r.gateDelay > overloadGateDelay
 	decoded.IsPing = body == nil
 	decoded.Traceparent = string(traceparent)

@@ -14,30 +14,33 @@ func FindSearchError(encoded []byte) (encodedError []byte, isWellFormed bool) {
 	return findBytes(encoded, SearchResultError)
 }
 
-// GetInvalidDocumentCount returns the invalid_document_count of an encoded SearchResult.
-func GetInvalidDocumentCount(encoded []byte) uint64 {
-	return findInteger(encoded, SearchResultInvalidDocumentCount)
+// SearchSummary has the fields of a SearchResult other than its hits and its error.
+type SearchSummary struct {
+	InvalidDocumentCount uint64
+	MissingVectorCount   uint64
+	HasAppliedPredicate  bool
+	HasAppliedVectorName bool
+	// KeywordWeights is encoded, and nil if the result has none.
+	KeywordWeights []byte
 }
 
-// HasAppliedPredicate returns the has_applied_predicate of an encoded SearchResult.
-func HasAppliedPredicate(encoded []byte) bool {
-	return findInteger(encoded, SearchResultHasAppliedPredicate) != 0
-}
-
-// GetMissingVectorCount returns the missing_vector_count of an encoded SearchResult.
-func GetMissingVectorCount(encoded []byte) uint64 {
-	return findInteger(encoded, SearchResultMissingVectorCount)
-}
-
-// GetKeywordWeights returns the encoded keyword_weights of an encoded SearchResult, or nil.
-func GetKeywordWeights(encoded []byte) []byte {
-	weights, _ := findBytes(encoded, SearchResultKeywordWeights)
-	return weights
-}
-
-// HasAppliedVectorName returns the has_applied_vector_name of an encoded SearchResult.
-func HasAppliedVectorName(encoded []byte) bool {
-	return findInteger(encoded, SearchResultHasAppliedVectorName) != 0
+// DecodeSearchSummary reads an encoded SearchResult, which the summary aliases.
+func DecodeSearchSummary(encoded []byte) (summary SearchSummary) {
+	for fields := (wire.Reader{Rest: encoded}); fields.Next(); {
+		switch fields.Number {
+		case SearchResultInvalidDocumentCount:
+			summary.InvalidDocumentCount = fields.Integer
+		case SearchResultMissingVectorCount:
+			summary.MissingVectorCount = fields.Integer
+		case SearchResultHasAppliedPredicate:
+			summary.HasAppliedPredicate = fields.Integer != 0
+		case SearchResultHasAppliedVectorName:
+			summary.HasAppliedVectorName = fields.Integer != 0
+		case SearchResultKeywordWeights:
+			summary.KeywordWeights = fields.Bytes
+		}
+	}
+	return summary
 }
 
 // HitReader iterates over the hits of one SearchResult.

@@ -24,6 +24,7 @@ func (l *Loop) IsOverloaded() bool { return l.overload.IsOverloaded() }
 // Submit is the input for a new read. A read that did not arrive during overload is not refused for it, so a burst
 // cannot cause its own refusal.
 func (l *Loop) Submit(client *Client, r *read.Read, arrivedDuringOverload bool) {
+	l.pacer.observeGateDelay(r.GateDelay)
 	t := l.addTask(client, r)
 	switch {
 	case r.Err != nil:

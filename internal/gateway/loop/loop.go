@@ -272,8 +272,8 @@ func (l *Loop) runChecks() {
 }
 
 func (l *Loop) runMaintenance() {
-	l.overload.ObserveCacheMisses(l.workspace.RequestedBodyCount)
-	l.workspace.RequestedBodyCount = 0
+	l.overload.ObserveCacheMisses(l.workspace.MissedBodyCount)
+	l.workspace.MissedBodyCount = 0
 	l.overload.EndPeriod(l.queue.GetRunnableCount(), l.now-l.maintainedAt)
 	l.router.CheckHosts(l.maintainedAt)
 	l.confirmer.CheckMembers()
@@ -284,7 +284,7 @@ func (l *Loop) runMaintenance() {
 	if l.maintainedAt-l.announcedAt > l.getUnhealthyDelay() {
 		l.tracker.ObserveSilence()
 	}
-	l.pacer.queueDelay = l.router.GetQueueDelay()
+	l.pacer.endPeriod(l.router.GetQueueDelay())
 	hostPermits := l.options.MaxExecutingReads * max(l.router.CountFewestHosts()-baseHostCount, 0) / baseHostCount
 	l.permits.Limit = l.options.MaxExecutingReads + min(hostPermits+l.estimateReadsInTransit(), l.options.MaxReadsInTransit)
 	l.roundCount = 0

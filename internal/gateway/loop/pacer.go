@@ -13,6 +13,9 @@ const (
 	// that delay over messagesPerQueueDelay, so that batches grow however many hosts there are. See journal/scaling.md.
 	messagesPerQueueDelay = 20
 	maxMessageInterval    = 500 * time.Microsecond
+	// With thousands of clients the backlog is in their streams, and would reach the stores one read at a time. The delay
+	// there counts likewise, up to a longer interval.
+	maxGateMessageInterval = 2 * time.Millisecond
 )
 
 // pacer is a token bucket for the messages to servers. A message costs many times as much as a query in it, so queries
@@ -21,12 +24,23 @@ const (
 type pacer struct {
 	messageInterval time.Duration
 	queueDelay      time.Duration
+	// gateDelay is the highest read.Header.GateDelay, which halves with each period.
+	gateDelay time.Duration
 	// sendAt is when the bucket next holds a token.
 	sendAt time.Duration
 }
 
+func (p *pacer) observeGateDelay(delay time.Duration) { p.gateDelay = max(p.gateDelay, delay) }
+
+func (p *pacer) endPeriod(queueDelay time.Duration) {
+	p.queueDelay = queueDelay
+	p.gateDelay /= 2
+}
+
 func (p *pacer) getInterval() time.Duration {
-	return max(p.messageInterval, min(p.queueDelay/messagesPerQueueDelay, maxMessageInterval))
+	queueInterval := min(p.queueDelay/messagesPerQueueDelay, maxMessageInterval)
+	gateInterval := min(p.gateDelay/messagesPerQueueDelay, maxGateMessageInterval)
+	return max(p.messageInterval, queueInterval, gateInterval)
 }
 
 func (p *pacer) getSendTime() time.Duration { return p.sendAt }

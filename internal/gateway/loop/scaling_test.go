@@ -53,3 +53,24 @@ func TestMessagesSlowDownOnlyIfMostStoresAreDelayed(t *testing.T) {
 	delayStore(genpinv1.Store_STORE_GRAPH)
 	require.Equal(t, maxMessageInterval, s.loop.pacer.getInterval())
 }
+
+func TestBacklogInTheStreamsMakesLargerBatchesUntilItEnds(t *testing.T) {
+	s := newSimulation(t, topology{})
+	s.advanceTime(time.Second)
+	countMessages := func(gateDelay time.Duration) (totalCount int) {
+		for _, server := range s.servers {
+			server.messageCount = 0
+		}
+		w := &workload{parts: withFeatures | withDocuments, gateDelay: gateDelay}
+		s.runLoad(w, 5000, time.Second)
+		require.Empty(t, w.countErrors())
+		for _, server := range s.servers {
+			totalCount += server.messageCount
+		}
+		return totalCount
+	}
+	usualCount := countMessages(0)
+	require.Less(t, countMessages(200*time.Millisecond), usualCount/5)
+	s.advanceTime(time.Second)
+	require.Equal(t, messageInterval, s.loop.pacer.getInterval())
+}

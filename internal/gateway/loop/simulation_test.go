@@ -313,6 +313,8 @@ type workload struct {
 	// newPin, if set, returns the pin of the next read.
 	newPin  func() selection.Pin
 	timeout time.Duration
+	// gateDelay is the GateDelay of each read.
+	gateDelay time.Duration
 	// The reads are spread over clients, or belong to one new client.
 	clients []*Client
 
@@ -357,6 +359,7 @@ func (s *simulation) newRead(w *workload) *read.Read {
 		request.Documents = &genpinv1.DocumentQuery{Vector: []float32{float32(keyIndex)}}
 	}
 	r := s.factory.Decode(s.encodeMessage(request), s.now, w.timeout)
+	r.GateDelay = w.gateDelay
 	if w.newPin != nil {
 		r.Pin = w.newPin()
 	}

@@ -70,9 +70,10 @@ type Workspace struct {
 	Cache *cache.Cache
 	// MaxWorkBytes bounds the sum of an attempt's request, results and documents, and with it its time and memory.
 	MaxWorkBytes int
-	// RequestedBodyCount counts the bodies that no cache had, until the loop resets it.
-	RequestedBodyCount int
+	// MissedBodyCount counts the bodies that no cache had, until the loop resets it.
+	MissedBodyCount int
 
+	misses   missRate
 	vertices walk.Pool
 	// The remaining fields are scratch memory.
 	lookup         storewire.Lookup

@@ -3,9 +3,11 @@ package read
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/gateway/cache"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/storewire"
@@ -20,6 +22,8 @@ const (
 	maxPendingBodies = 32
 	// A body above this size is copied when its text is omitted, so that the read does not hold the text.
 	maxSharedOmittedBytes = 4 << 10
+	// maxPrefetchedBytes of one buffer are prefetched. The hardware prefetcher keeps up with a longer copy.
+	maxPrefetchedBytes = 1 << 10
 )
 
 // errVectorNameIgnored is the error of a search whose replica has not applied the vector's name.
@@ -76,6 +80,20 @@ func (d *documents) reset() {
 	}
 }
 
+// prefetchBuffers overlaps the cache misses of adding a result of resultBytes with hitCount hits. The buffers were last
+// used by another read.
+func (d *documents) prefetchBuffers(resultBytes, hitCount int) {
+	prefetchCapacity(d.results, min(resultBytes, maxPrefetchedBytes))
+	prefetchCapacity(d.hits, hitCount)
+	prefetchCapacity(d.entries, hitCount)
+}
+
+// prefetchCapacity starts loading the memory of the next count elements that are appended to values.
+func prefetchCapacity[T any](values []T, count int) {
+	spare := values[len(values):min(len(values)+count, cap(values))]
+	arena.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(spare))), uintptr(len(spare))*unsafe.Sizeof(spare[0])))
+}
+
 func (d *documents) buildUncachedBody(entry *cache.Entry, stored []byte) []byte {
 	start := len(d.uncachedBodies)
 	d.uncachedBodies = cache.AppendHeader(d.uncachedBodies, entry.ID, entry.Generation)
@@ -109,6 +127,9 @@ func (r *Read) startSearch() {
 		search = wire.AppendVarint(search, storewire.SearchPrefersLabels, 1)
 	} else {
 		valuesAfter := max(r.Generation, recentGenerationCount+1) - recentGenerationCount
+		if r.workspace.misses.areCommon() {
+			valuesAfter = 1
+		}
 		search = wire.AppendVarint(search, storewire.SearchValuesAfterGeneration, valuesAfter)
 	}
 	if r.hasRanking(keywordRanking) {
@@ -159,23 +180,24 @@ func appendLabel[T string | []byte](destination []byte, name string, value T) []
 
 func (r *Read) addSearchResult(ranking int, result []byte) *apierror.Error {
 	d := &r.documents
-	if r.documentQuery.Predicate != nil && !storewire.HasAppliedPredicate(result) {
+	d.prefetchBuffers(len(result), int(r.documentQuery.K))
+	summary := storewire.DecodeSearchSummary(result)
+	if r.documentQuery.Predicate != nil && !summary.HasAppliedPredicate {
 		return errPredicateIgnored
 	}
 	if ranking == keywordRanking {
-		weights := storewire.GetKeywordWeights(result)
-		if weights == nil {
+		if summary.KeywordWeights == nil {
 			return errTextIgnored
 		}
 		if d.own != nil {
-			d.own.keywordWeights = bytes.Clone(weights)
+			d.own.keywordWeights = bytes.Clone(summary.KeywordWeights)
 		}
-	} else if r.documentQuery.VectorName != "" && !storewire.HasAppliedVectorName(result) {
+	} else if r.documentQuery.VectorName != "" && !summary.HasAppliedVectorName {
 		return errVectorNameIgnored
 	}
-	d.missingVectorCount += storewire.GetMissingVectorCount(result)
+	d.missingVectorCount += summary.MissingVectorCount
 	if ranking == vectorRanking || !r.isHybrid() {
-		d.invalidCount += storewire.GetInvalidDocumentCount(result)
+		d.invalidCount += summary.InvalidDocumentCount
 	}
 	d.results = append(d.results, result...)
 	d.resultEnds = append(d.resultEnds, resultEnd{len(d.results), ranking})
@@ -194,6 +216,9 @@ func (r *Read) addSearchResult(ranking int, result []byte) *apierror.Error {
 	needsBodies := !r.documentQuery.OmitText || slices.ContainsFunc(d.hits, func(found hit) bool { return len(found.stored) == 0 })
 	if needsBodies {
 		r.findBodies()
+	}
+	if !r.documentQuery.OmitText {
+		r.workspace.recordMisses(d.entries, len(d.resultEnds))
 	}
 	return r.collectBodies()
 }
@@ -250,8 +275,16 @@ func (d *documents) insertHit(found *storewire.HitReader, first int) {
 			break
 		}
 	}
-	d.hits = slices.Insert(d.hits, index, hit{score: found.Score, stored: found.Value})
-	d.entries = slices.Insert(d.entries, index, cache.Entry{ID: found.ID, Generation: found.Generation})
+	d.hits = insertValue(d.hits, index, hit{score: found.Score, stored: found.Value})
+	d.entries = insertValue(d.entries, index, cache.Entry{ID: found.ID, Generation: found.Generation})
+}
+
+// insertValue is slices.Insert for one value that usually goes to the end, which it then only appends.
+func insertValue[T any](values []T, index int, value T) []T {
+	if index == len(values) {
+		return append(values, value)
+	}
+	return slices.Insert(values, index, value)
 }
 
 // collectBodies takes the next bodies from the cache or the search results, or else requests them.
@@ -280,7 +313,6 @@ func (r *Read) collectBodies() *apierror.Error {
 }
 
 func (r *Read) requestBody(index, byteLimit int) {
-	r.workspace.RequestedBodyCount++
 	lookup := &r.workspace.lookup
 	*lookup = storewire.Lookup{Key: r.documents.entries[index].ID, Subkeys: storewire.EmptySubkey, ByteLimit: byteLimit}
 	r.addLookup(bodyPart, index, genpinv1.Store_STORE_DOCUMENT, lookup)

@@ -71,6 +71,8 @@ type Header struct {
 	Traceparent string
 	UnsentBytes int
 	IsPing      bool
+	// GateDelay is how long the request waited behind those of other streams before the gateway read it.
+	GateDelay time.Duration
 	// IsLate is set if the request used over half of its timeout before the gateway read it.
 	IsLate bool
 	// IsJSON makes the response's FeatureGroup.values JSON, for a caller that converts the rest with ResponseFormat.

@@ -40,6 +40,13 @@ func (r *Read) getPayloadSize() int {
 		r.walker.GetPageSize() + r.documents.bodyBytes + hitOverheadBytes*len(r.documents.hits)
 }
 
+// PrefetchResults starts loading what ApplyCachedSchema and AppendResponse read, most of which arrived a round trip ago.
+func (r *Read) PrefetchResults() {
+	for _, buffer := range [...][]byte{getVectorBytes(r.documentQuery.Vector), r.features, r.walker.Page} {
+		arena.Prefetch(buffer[:min(len(buffer), maxPrefetchedBytes)])
+	}
+}
+
 // IsQuickToEncode reports whether Complete has nothing to do.
 func (r *Read) IsQuickToEncode() bool { return !r.needsFeatureRewrite() && r.documents.own == nil }
 
