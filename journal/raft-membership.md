@@ -65,3 +65,9 @@ Each member now reports the non-voters of its settled configuration, and status 
 
 After `skip-member`, a member could learn of a newer view and recover again, and then waited for the skipped member once more. The next
 incarnation now repeats the skip, through the same checks as the command. Passing it as `UnsafeSkipMembers` would have bypassed those.
+
+## The command returned before any other role had the view
+
+A test failed once in CI, and then in 6 of the first 23 seeds. The last `member replace` returned, all successors lost their disks a millisecond later, and they waited for ever for the removed member.
+Empty members take their view from the other role, whose long poll was open to a follower that had not learned of the commit. The command now passes the final view on to every node that answers
+before it returns. None of 80 seeds fails. Making the group itself wait for another role was rejected, because a change must also complete while that role is down.

@@ -161,7 +161,8 @@ func (d *Dialer) callChangeMembers(ctx context.Context, name string, request *me
 	return cmp.Or(err, d.mergeViews(response.GetViews()))
 }
 
-// WaitForMembers waits until none of the named members is joining or leaving.
+// WaitForMembers waits until none of the named members is joining or leaving, and then passes that view on to every node
+// that answers. A group that loses all its disks learns its members from the other roles, and would wait for a removed one.
 func (d *Dialer) WaitForMembers(ctx context.Context, names ...string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var following sync.WaitGroup
@@ -172,6 +173,7 @@ func (d *Dialer) WaitForMembers(ctx context.Context, names ...string) error {
 		members, changed := d.WatchMembers()
 		index := slices.IndexFunc(names, func(name string) bool { return members.FindNode(name).State != membership.StateActive })
 		if index < 0 {
+			_ = d.RefreshMembers(ctx) // The change is complete, and a node that does not answer learns of it later.
 			return nil
 		}
 		if err := wait.Receive(ctx, changed); err != nil {
