@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -90,24 +91,40 @@ type itemListing struct {
 func (l *itemListing) listShard(ctx context.Context, shard uint32) error {
 	request := proto.CloneOf(l.request)
 	request.Shard = shard
-	for node := l.pool.pickEndpoint(nil); ; node = l.pool.pickEndpoint(node) {
-		err := l.runCall(ctx, node, request)
+	beginAttempt := func() func(*genpinv1.ListItemsResponse) error { return l.visitItems }
+	return streamWithFailover(ctx, l.pool, genpinv1.AppendServiceClient.ListItems, request, beginAttempt)
+}
+
+// streamingMethod is a method of AppendServiceClient with a stream of responses.
+type streamingMethod[Request, Response any] func(
+	genpinv1.AppendServiceClient, context.Context, Request, ...grpc.CallOption,
+) (grpc.ServerStreamingClient[Response], error)
+
+// streamWithFailover repeats a call until one has ended without an error. beginAttempt returns the visitor of each.
+func streamWithFailover[Request, Response any](
+	ctx context.Context, pool *endpointPool, method streamingMethod[Request, Response], request Request,
+	beginAttempt func() func(*Response) error,
+) error {
+	for node := pool.pickEndpoint(nil); ; node = pool.pickEndpoint(node) {
+		err := runStreamingCall(ctx, node, method, request, beginAttempt())
 		if failure, isVisitError := errors.AsType[visitError](err); isVisitError {
 			return failure.error
 		}
 		if err == nil {
 			return nil
 		}
-		l.pool.recordFailure(ctx, err)
-		if !l.pool.canRetry(err) || wait.Sleep(ctx, listRetryDelay) != nil {
+		pool.recordFailure(ctx, err)
+		if !pool.canRetry(err) || wait.Sleep(ctx, listRetryDelay) != nil {
 			return err
 		}
 	}
 }
 
-func (l *itemListing) runCall(ctx context.Context, node *endpoint, request *genpinv1.ListItemsRequest) error {
+func runStreamingCall[Request, Response any](
+	ctx context.Context, node *endpoint, method streamingMethod[Request, Response], request Request, visit func(*Response) error,
+) error {
 	ctx, finishCall := node.watchCall(ctx, isAlwaysStalled)
-	stream, err := genpinv1.NewAppendServiceClient(node.connection).ListItems(ctx, request)
+	stream, err := method(genpinv1.NewAppendServiceClient(node.connection), ctx, request)
 	if err != nil {
 		return finishCall(err)
 	}
@@ -119,7 +136,7 @@ func (l *itemListing) runCall(ctx context.Context, node *endpoint, request *genp
 		if err != nil {
 			return finishCall(err)
 		}
-		if err := l.visitItems(response); err != nil {
+		if err := visit(response); err != nil {
 			_ = finishCall(nil)
 			return visitError{err}
 		}

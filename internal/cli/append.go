@@ -80,7 +80,7 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 	stream := flags.stream
 	var producerOptions []client.ProducerOption
 	if stream == "" {
-		stream = "append-" + strings.ToLower(rand.Text()[:12])
+		stream = newRandomName("append")
 		producerOptions = append(producerOptions, client.Temporary())
 	}
 	producer, err := callWithTimeout(invocation, func(ctx context.Context) (*client.Producer, error) {
@@ -127,6 +127,8 @@ func runAppend(invocation *invocation, path string, flags appendFlags) error {
 	}
 	return printResult(invocation.command, result, writeAppendResult)
 }
+
+func newRandomName(prefix string) string { return prefix + "-" + strings.ToLower(rand.Text()[:12]) }
 
 // recordWriter gives records to a producer. Its callbacks run one at a time, and the last has returned when Close does.
 type recordWriter struct {

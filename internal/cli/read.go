@@ -53,6 +53,7 @@ type readFlags struct {
 	ownerHop             uint32
 	sessionToken         string
 	leaseToken           string
+	snapshotName         string
 	maxStaleness         time.Duration
 }
 
@@ -69,6 +70,13 @@ func newReadCommand() *cobra.Command {
 		request, err := options.buildRequest(invocation.command, append(invocation.arguments, "")[0])
 		if err != nil {
 			return err
+		}
+		if options.snapshotName != "" {
+			snapshot, err := findSnapshot(invocation, options.snapshotName)
+			if err != nil {
+				return err
+			}
+			request.LeaseToken = snapshot.LeaseToken
 		}
 		response, err := callWithTimeout(invocation, func(ctx context.Context) (*genpinv1.GetContextResponse, error) {
 			return invocation.client.GetContext(ctx, request)
@@ -108,6 +116,8 @@ func newReadCommand() *cobra.Command {
 	flags.BoolVar(&options.documents.OmitText, "omit-text", false, "read documents without their text")
 	flags.StringVar(&options.sessionToken, "session", "", "read at least the generation of this session token")
 	flags.StringVar(&options.leaseToken, "lease", "", "read exactly the generation of this lease token")
+	flags.StringVar(&options.snapshotName, "snapshot", "", "read the generation of this named snapshot")
+	command.MarkFlagsMutuallyExclusive("lease", "snapshot")
 	flags.DurationVar(&options.maxStaleness, "max-staleness", 0, "accept an older generation, and fail if none is this fresh")
 	for _, name := range []string{"groups", "features-of", "features-at-hop"} {
 		command.MarkFlagsMutuallyExclusive(name, "omit-features")

@@ -79,6 +79,8 @@ func Run(ctx context.Context, n *node.Node) error {
 	member := &memberService{coordinator: c}
 	coordinatorpb.RegisterCoordinatorMemberServiceServer(n.GRPC, member)
 	genpinv1.RegisterPlacementServiceServer(n.GRPC, placementService{coordinator: c})
+	snapshots := &snapshotService{coordinator: c}
+	coordinatorpb.RegisterSnapshotControlServiceServer(n.GRPC, snapshots)
 	// Every service that store nodes call is registered through c.callers.
 	genpinv1.RegisterCoordinatorServiceServer(c.callers, c)
 	genpinv1.RegisterHostServiceServer(c.callers, hostService{relay: &progressRelay{coordinator: c}})
@@ -92,6 +94,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { c.followLeadership(ctx); return nil })
 	tasks.Go(func() error { return c.reportFitness(ctx, host) })
 	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
+	tasks.Go(func() error { snapshots.superviseSnapshots(ctx); return nil })
 	tasks.Go(func() error { c.recordShorterWindow(ctx); return nil })
 	for _, name := range n.GetMembers().Coordinators.ListPeerNames(n.Name) {
 		tasks.Go(func() error { c.copyPublicationTimes(ctx, name); return nil })

@@ -46,6 +46,10 @@
 // Any error in those times makes them late, which only retains more. A restarted member copies them from its peers. If
 // all have restarted, the floor waits for one window.
 //
+// A named snapshot is replicated state that keeps the floor at or below its generation. The leader ends it when its time
+// has passed, and fails the oldest when a replica's history nears its budget, before that replica would pause. Reads know
+// nothing of snapshots: they use a lease, whose generation is simply still retained.
+//
 // # Staleness and sources
 //
 // Every member reads the sequencer's head periodically, with a linearizable call. A call that was sent at time t and

@@ -26,7 +26,7 @@ func (c *coordinator) computeAllowedFloor() uint64 {
 	if now <= c.longestWindow {
 		window = c.longestWindow
 	}
-	return c.stateMachine.computeFloor(now, window)
+	return min(c.stateMachine.computeFloor(now, window), c.stateMachine.getNamedSnapshots().list.getMaxFloor())
 }
 
 func (c *coordinator) getWindowPath() string {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
@@ -81,8 +82,9 @@ type timedGeneration struct {
 // publication, so that a new leader can go on raising the floor. A replay notes later times, which is safe,
 // and the times that a restarted member copies from its peers correct them.
 type stateMachine struct {
-	getTime   func() time.Duration
-	placement atomic.Pointer[genpinv1.Placement]
+	getTime        func() time.Duration
+	placement      atomic.Pointer[genpinv1.Placement]
+	namedSnapshots atomic.Pointer[timedSnapshots]
 
 	mutex        sync.Mutex
 	state        record
@@ -94,6 +96,10 @@ type stateMachine struct {
 
 // Apply implements replication.StateMachine. The published generation and the floor never decrease.
 func (l *stateMachine) Apply(_ uint64, data []byte) any {
+	if bytes.HasPrefix(data, []byte(namedSnapshotsPrefix)) {
+		_, err := l.applyNamedSnapshots(data)
+		return err
+	}
 	placement, _, err := consumePlacement(data)
 	if err != nil {
 		return err
@@ -137,13 +143,20 @@ func (l *stateMachine) Apply(_ uint64, data []byte) any {
 func (l *stateMachine) Snapshot() ([]byte, error) {
 	encoded := l.getState().encode()
 	if placement := l.getPlacement(); placement != nil {
-		return encodePlacement(placement, encoded), nil
+		encoded = encodePlacement(placement, encoded)
+	}
+	if committed := l.getNamedSnapshots(); len(committed.list) > 0 {
+		encoded = encodeNamedSnapshots(committed.list, encoded)
 	}
 	return encoded, nil
 }
 
 // Restore implements replication.StateMachine.
 func (l *stateMachine) Restore(index uint64, snapshot []byte) error {
+	snapshot, err := l.applyNamedSnapshots(snapshot)
+	if err != nil {
+		return err
+	}
 	placement, encodedRecord, err := consumePlacement(snapshot)
 	if err != nil {
 		return err
@@ -174,6 +187,16 @@ func (l *stateMachine) computeFloor(now, window time.Duration) uint64 {
 		}
 	}
 	return floor
+}
+
+// discardOldPublications keeps only the newest of the publications that are older than window, which gives the same
+// results of computeFloor. They would accumulate while a named snapshot holds the floor.
+func (l *stateMachine) discardOldPublications(now, window time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.publications) > 1 && now-l.publications[1].time > window {
+		l.publications = l.publications[1:]
+	}
 }
 
 func (l *stateMachine) getCopiedPublications() []timedGeneration {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A call of PlacementService gets coordinatorAttemptTimeout on each coordinator, and coordinatorTimeout in all, which outlasts an election.
+	// A forwarded call gets coordinatorAttemptTimeout on each coordinator, and coordinatorTimeout in all, which outlasts an election.
 	coordinatorAttemptTimeout = 3 * time.Second
 	coordinatorTimeout        = 15 * time.Second
 	coordinatorRetryDelay     = 20 * time.Millisecond
@@ -21,18 +21,18 @@ const (
 
 // MoveShards implements AdminService.
 func (s *adminService) MoveShards(ctx context.Context, request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
-	return callPlacementService(ctx, s, genpinv1.PlacementServiceClient.MoveShards, request)
+	return forwardToCoordinator(ctx, s, genpinv1.NewPlacementServiceClient, genpinv1.PlacementServiceClient.MoveShards, request)
 }
 
 // SplitShards implements AdminService.
 func (s *adminService) SplitShards(ctx context.Context, request *genpinv1.SplitShardsRequest) (*genpinv1.SplitShardsResponse, error) {
-	return callPlacementService(ctx, s, genpinv1.PlacementServiceClient.SplitShards, request)
+	return forwardToCoordinator(ctx, s, genpinv1.NewPlacementServiceClient, genpinv1.PlacementServiceClient.SplitShards, request)
 }
 
-// callPlacementService tries the coordinators in turn, until the leader gives a definite answer.
-func callPlacementService[Request, Response any](
-	ctx context.Context, s *adminService,
-	call func(genpinv1.PlacementServiceClient, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
+// forwardToCoordinator tries the coordinators in turn, until the leader gives a definite answer.
+func forwardToCoordinator[Client, Request, Response any](
+	ctx context.Context, s *adminService, newClient func(grpc.ClientConnInterface) Client,
+	call func(Client, context.Context, *Request, ...grpc.CallOption) (*Response, error), request *Request,
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
@@ -43,7 +43,7 @@ func callPlacementService[Request, Response any](
 			return nil, err
 		}
 		attemptContext, cancelAttempt := context.WithTimeout(ctx, coordinatorAttemptTimeout)
-		response, err := call(genpinv1.NewPlacementServiceClient(connection), attemptContext, request)
+		response, err := call(newClient(connection), attemptContext, request)
 		cancelAttempt()
 		if err == nil {
 			return response, nil

@@ -171,8 +171,14 @@ func getMethodScope(fullMethod string) security.Scope {
 		if method == "GetSchema" {
 			return security.ScopeAny
 		}
+		if method == "ExportShard" {
+			return security.ScopeAdmin
+		}
 		return security.ScopeAppend
 	case "genpin.v1.AdminService":
+		if method == "ListSnapshots" {
+			return security.ScopeAny
+		}
 		return security.ScopeAdmin
 	}
 	return security.ScopeInternal

@@ -40,7 +40,7 @@ func (s *listingService) ListItems(request *genpinv1.ListItemsRequest, call grpc
 	}
 	lister := itemLister{shard: s.newShardIdentity(request.Store, request.Shard), onlyInvalid: request.OnlyInvalid, send: call.Send}
 	scanner := shardScanner{node: s.node, cuts: s.cuts, shard: lister.shard}
-	scanner.visit = func(version storekit.Version) error { return lister.addRow(scanner.schema, version) }
+	scanner.visit = selectItemRows(&scanner, lister.addRow)
 	if err := scanner.scanRows(call.Context(), max(request.MinGeneration, 1)); err != nil {
 		return err
 	}
@@ -72,22 +72,26 @@ type itemLister struct {
 	marks []*genpinv1.MarkInvalid
 }
 
-// addRow lists the item of a row, whose generation has the schema index. A reverse edge, an index row or a row of an
-// inactive slot is none, because no producer can write or delete it.
-func (l *itemLister) addRow(index *schema.Index, version storekit.Version) error {
-	if l.shard.Store == genpinv1.Store_STORE_FEATURE && index.HasHiddenValues {
-		group, isActive := index.FindSlot(version.Subkey)
-		if !isActive {
+// selectItemRows returns a function that calls visit with those of the scanner's rows that are items, and names a feature
+// row by its group. A reverse edge, an index row or a row of an inactive slot is none, because no producer can write it.
+func selectItemRows(scanner *shardScanner, visit func(storekit.Version) error) func(storekit.Version) error {
+	return func(version storekit.Version) error {
+		switch store := scanner.shard.Store; {
+		case store == genpinv1.Store_STORE_FEATURE && scanner.schema.HasHiddenValues:
+			group, isActive := scanner.schema.FindSlot(version.Subkey)
+			if !isActive {
+				return nil
+			}
+			version.Subkey = version.Subkey[:len(group.Name)]
+		case store == genpinv1.Store_STORE_GRAPH && schema.IsReverse(version.Subkey),
+			store == genpinv1.Store_STORE_DOCUMENT && storewire.IsIndexKey(version.Key):
 			return nil
 		}
-		version.Subkey = version.Subkey[:len(group.Name)]
+		return visit(version)
 	}
-	if l.shard.Store == genpinv1.Store_STORE_GRAPH && schema.IsReverse(version.Subkey) {
-		return nil
-	}
-	if l.shard.Store == genpinv1.Store_STORE_DOCUMENT && storewire.IsIndexKey(version.Key) {
-		return nil
-	}
+}
+
+func (l *itemLister) addRow(version storekit.Version) error {
 	if err := l.addPut(version); err != nil || len(l.items)+len(l.marks) < maxListedItemCount {
 		return err
 	}

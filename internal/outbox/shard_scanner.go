@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,9 @@ type shardScanner struct {
 	// visit gets the newest version of each row.
 	visit func(storekit.Version) error
 
+	// exactGeneration, unless it is 0, is the generation whose rows are visited instead.
+	exactGeneration uint64
+
 	// schema is that of the rows' generation. It is set before the first visit.
 	schema *schema.Index
 	// key and subkey identify the row of the previous version.
@@ -52,6 +56,8 @@ func (s *shardScanner) scanReplica(ctx context.Context, replica *genpinv1.Replic
 	request := &genpinv1.FetchCheckpointRequest{
 		HistoryId: s.cuts.GetHeadCut().GetHistoryId(), AfterGeneration: minGeneration - 1,
 		Shard: &replica.Shard, SplitCount: replica.SplitCount,
+		// An export must rather fail than make the replica pause.
+		HasOtherSource: s.exactGeneration != 0,
 	}
 	if err = s.readCheckpoint(ctx, replica, request); err == nil {
 		return nil
@@ -118,7 +124,11 @@ func (s *shardScanner) readCheckpoint(ctx context.Context, replica *genpinv1.Rep
 	if generation := reader.State.Generation; s.cuts.GetLineage().HasSkipped(generation) {
 		return fmt.Errorf("it has generation %d, which a rollback has discarded", generation)
 	}
-	s.schema = schema.NewIndex(reader.State.GetControl().GetSchema())
+	generation := cmp.Or(s.exactGeneration, reader.State.Generation)
+	if generation < reader.State.Floor {
+		return apierror.New(apierror.LeaseExpired, "generation %d is no longer retained; the oldest is %d", generation, reader.State.Floor)
+	}
+	s.schema = schema.NewIndex(schema.Project(reader.State.GetControl().GetSchema(), generation))
 	for {
 		chunk, err := reader.ReadChunk()
 		if errors.Is(err, io.EOF) {
@@ -133,9 +143,11 @@ func (s *shardScanner) readCheckpoint(ctx context.Context, replica *genpinv1.Rep
 	}
 }
 
-// addVersion visits a row if its first version in the checkpoint, which is its newest, is a put.
+// addVersion visits a row if its first version in the checkpoint, which is its newest, is a put. Versions after
+// exactGeneration do not count.
 func (s *shardScanner) addVersion(version storekit.Version) error {
-	if bytes.Equal(version.Key, s.key) && bytes.Equal(version.Subkey, s.subkey) {
+	isLater := s.exactGeneration != 0 && version.Generation > s.exactGeneration
+	if isLater || bytes.Equal(version.Key, s.key) && bytes.Equal(version.Subkey, s.subkey) {
 		return nil
 	}
 	s.key = append(s.key[:0], version.Key...)

@@ -46,7 +46,7 @@ func NewJSONFormat(descriptor protoreflect.MessageDescriptor, convertedFields ..
 		case slices.Contains(convertedFields, source.FullName()):
 			field.appendMessage = func(destination, content []byte) ([]byte, error) { return append(destination, content...), nil }
 		case source.Message().FullName() == "google.protobuf.Struct":
-			field.appendMessage = appendJSONStruct
+			field.appendMessage = AppendJSONStruct
 		case source.Message().FullName() == "google.protobuf.Duration":
 			field.appendMessage = appendJSONDuration
 		default:
@@ -160,7 +160,8 @@ func appendJSONDuration(destination, message []byte) ([]byte, error) {
 	return append(destination, `s"`...), nil
 }
 
-func appendJSONStruct(destination, message []byte) (_ []byte, err error) {
+// AppendJSONStruct appends an encoded google.protobuf.Struct as a JSON object.
+func AppendJSONStruct(destination, message []byte) (_ []byte, err error) {
 	destination = append(destination, '{')
 	entries := Reader{Rest: message}
 	for entries.Next() {
@@ -188,7 +189,7 @@ func appendJSONValue(destination, message []byte) (_ []byte, err error) {
 		case fieldnumber.ValueBoolValue:
 			return strconv.AppendBool(destination, value.Integer != 0), nil
 		case fieldnumber.ValueStructValue:
-			return appendJSONStruct(destination, value.Bytes)
+			return AppendJSONStruct(destination, value.Bytes)
 		case fieldnumber.ValueListValue:
 			return appendJSONList(destination, value.Bytes)
 		}

@@ -319,7 +319,7 @@ var File_genpin_v1_admin_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x17genpin/v1/erasure.proto\x1a\x15genpin/v1/index.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\"J\n" +
+	"\x15genpin/v1/admin.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x1bgenpin/v1/coordinator.proto\x1a\x17genpin/v1/erasure.proto\x1a\x15genpin/v1/index.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x18genpin/v1/snapshot.proto\"J\n" +
 	"\x10GetStatusRequest\x126\n" +
 	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\x98\x04\n" +
 	"\rClusterStatus\x12\x1d\n" +
@@ -348,7 +348,7 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fmember_count\x18\x02 \x01(\rR\vmemberCount\x126\n" +
 	"\x17tolerated_failure_count\x18\x03 \x01(\rR\x15toleratedFailureCount\x12\x16\n" +
-	"\x06causes\x18\x04 \x03(\tR\x06causes2\xb6\x03\n" +
+	"\x06causes\x18\x04 \x03(\tR\x06causes2\xa6\x05\n" +
 	"\fAdminService\x124\n" +
 	"\fExtendSchema\x12\x11.genpin.v1.Schema\x1a\x11.genpin.v1.Schema\x12E\n" +
 	"\x0eDropFromSchema\x12 .genpin.v1.DropFromSchemaRequest\x1a\x11.genpin.v1.Schema\x12L\n" +
@@ -356,7 +356,10 @@ const file_genpin_v1_admin_proto_rawDesc = "" +
 	"\tGetStatus\x12\x1b.genpin.v1.GetStatusRequest\x1a\x18.genpin.v1.ClusterStatus\x12I\n" +
 	"\n" +
 	"MoveShards\x12\x1c.genpin.v1.MoveShardsRequest\x1a\x1d.genpin.v1.MoveShardsResponse\x12L\n" +
-	"\vSplitShards\x12\x1d.genpin.v1.SplitShardsRequest\x1a\x1e.genpin.v1.SplitShardsResponseB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"\vSplitShards\x12\x1d.genpin.v1.SplitShardsRequest\x1a\x1e.genpin.v1.SplitShardsResponse\x12L\n" +
+	"\x0eCreateSnapshot\x12 .genpin.v1.CreateSnapshotRequest\x1a\x18.genpin.v1.NamedSnapshot\x12N\n" +
+	"\rListSnapshots\x12\x1f.genpin.v1.ListSnapshotsRequest\x1a\x1c.genpin.v1.NamedSnapshotList\x12P\n" +
+	"\x0eDeleteSnapshot\x12 .genpin.v1.DeleteSnapshotRequest\x1a\x1c.genpin.v1.NamedSnapshotListB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_admin_proto_rawDescOnce sync.Once
@@ -387,9 +390,14 @@ var file_genpin_v1_admin_proto_goTypes = []any{
 	(*OpenClusterRequest)(nil),    // 12: genpin.v1.OpenClusterRequest
 	(*MoveShardsRequest)(nil),     // 13: genpin.v1.MoveShardsRequest
 	(*SplitShardsRequest)(nil),    // 14: genpin.v1.SplitShardsRequest
-	(*OpenClusterResponse)(nil),   // 15: genpin.v1.OpenClusterResponse
-	(*MoveShardsResponse)(nil),    // 16: genpin.v1.MoveShardsResponse
-	(*SplitShardsResponse)(nil),   // 17: genpin.v1.SplitShardsResponse
+	(*CreateSnapshotRequest)(nil), // 15: genpin.v1.CreateSnapshotRequest
+	(*ListSnapshotsRequest)(nil),  // 16: genpin.v1.ListSnapshotsRequest
+	(*DeleteSnapshotRequest)(nil), // 17: genpin.v1.DeleteSnapshotRequest
+	(*OpenClusterResponse)(nil),   // 18: genpin.v1.OpenClusterResponse
+	(*MoveShardsResponse)(nil),    // 19: genpin.v1.MoveShardsResponse
+	(*SplitShardsResponse)(nil),   // 20: genpin.v1.SplitShardsResponse
+	(*NamedSnapshot)(nil),         // 21: genpin.v1.NamedSnapshot
+	(*NamedSnapshotList)(nil),     // 22: genpin.v1.NamedSnapshotList
 }
 var file_genpin_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.ClusterStatus.coordinators:type_name -> genpin.v1.CoordinatorStatus
@@ -406,14 +414,20 @@ var file_genpin_v1_admin_proto_depIdxs = []int32{
 	0,  // 11: genpin.v1.AdminService.GetStatus:input_type -> genpin.v1.GetStatusRequest
 	13, // 12: genpin.v1.AdminService.MoveShards:input_type -> genpin.v1.MoveShardsRequest
 	14, // 13: genpin.v1.AdminService.SplitShards:input_type -> genpin.v1.SplitShardsRequest
-	10, // 14: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
-	10, // 15: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
-	15, // 16: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	1,  // 17: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
-	16, // 18: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
-	17, // 19: genpin.v1.AdminService.SplitShards:output_type -> genpin.v1.SplitShardsResponse
-	14, // [14:20] is the sub-list for method output_type
-	8,  // [8:14] is the sub-list for method input_type
+	15, // 14: genpin.v1.AdminService.CreateSnapshot:input_type -> genpin.v1.CreateSnapshotRequest
+	16, // 15: genpin.v1.AdminService.ListSnapshots:input_type -> genpin.v1.ListSnapshotsRequest
+	17, // 16: genpin.v1.AdminService.DeleteSnapshot:input_type -> genpin.v1.DeleteSnapshotRequest
+	10, // 17: genpin.v1.AdminService.ExtendSchema:output_type -> genpin.v1.Schema
+	10, // 18: genpin.v1.AdminService.DropFromSchema:output_type -> genpin.v1.Schema
+	18, // 19: genpin.v1.AdminService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	1,  // 20: genpin.v1.AdminService.GetStatus:output_type -> genpin.v1.ClusterStatus
+	19, // 21: genpin.v1.AdminService.MoveShards:output_type -> genpin.v1.MoveShardsResponse
+	20, // 22: genpin.v1.AdminService.SplitShards:output_type -> genpin.v1.SplitShardsResponse
+	21, // 23: genpin.v1.AdminService.CreateSnapshot:output_type -> genpin.v1.NamedSnapshot
+	22, // 24: genpin.v1.AdminService.ListSnapshots:output_type -> genpin.v1.NamedSnapshotList
+	22, // 25: genpin.v1.AdminService.DeleteSnapshot:output_type -> genpin.v1.NamedSnapshotList
+	17, // [17:26] is the sub-list for method output_type
+	8,  // [8:17] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -430,6 +444,7 @@ func file_genpin_v1_admin_proto_init() {
 	file_genpin_v1_index_proto_init()
 	file_genpin_v1_outbox_proto_init()
 	file_genpin_v1_placement_proto_init()
+	file_genpin_v1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -25,6 +25,9 @@ const (
 	AdminService_GetStatus_FullMethodName      = "/genpin.v1.AdminService/GetStatus"
 	AdminService_MoveShards_FullMethodName     = "/genpin.v1.AdminService/MoveShards"
 	AdminService_SplitShards_FullMethodName    = "/genpin.v1.AdminService/SplitShards"
+	AdminService_CreateSnapshot_FullMethodName = "/genpin.v1.AdminService/CreateSnapshot"
+	AdminService_ListSnapshots_FullMethodName  = "/genpin.v1.AdminService/ListSnapshots"
+	AdminService_DeleteSnapshot_FullMethodName = "/genpin.v1.AdminService/DeleteSnapshot"
 )
 
 // AdminServiceClient is the client API for AdminService service.
@@ -47,6 +50,12 @@ type AdminServiceClient interface {
 	MoveShards(ctx context.Context, in *MoveShardsRequest, opts ...grpc.CallOption) (*MoveShardsResponse, error)
 	// SplitShards doubles the shards of a store. The hosts divide theirs while the cluster serves.
 	SplitShards(ctx context.Context, in *SplitShardsRequest, opts ...grpc.CallOption) (*SplitShardsResponse, error)
+	// CreateSnapshot fails with LIMIT_EXCEEDED if the stores' history would exceed its budget within the ttl.
+	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*NamedSnapshot, error)
+	// ListSnapshots takes any token.
+	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*NamedSnapshotList, error)
+	// DeleteSnapshot returns the remaining snapshots. Repeating a call changes nothing.
+	DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*NamedSnapshotList, error)
 }
 
 type adminServiceClient struct {
@@ -117,6 +126,36 @@ func (c *adminServiceClient) SplitShards(ctx context.Context, in *SplitShardsReq
 	return out, nil
 }
 
+func (c *adminServiceClient) CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*NamedSnapshot, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NamedSnapshot)
+	err := c.cc.Invoke(ctx, AdminService_CreateSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*NamedSnapshotList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NamedSnapshotList)
+	err := c.cc.Invoke(ctx, AdminService_ListSnapshots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminServiceClient) DeleteSnapshot(ctx context.Context, in *DeleteSnapshotRequest, opts ...grpc.CallOption) (*NamedSnapshotList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(NamedSnapshotList)
+	err := c.cc.Invoke(ctx, AdminService_DeleteSnapshot_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServiceServer is the server API for AdminService service.
 // All implementations must embed UnimplementedAdminServiceServer
 // for forward compatibility.
@@ -137,6 +176,12 @@ type AdminServiceServer interface {
 	MoveShards(context.Context, *MoveShardsRequest) (*MoveShardsResponse, error)
 	// SplitShards doubles the shards of a store. The hosts divide theirs while the cluster serves.
 	SplitShards(context.Context, *SplitShardsRequest) (*SplitShardsResponse, error)
+	// CreateSnapshot fails with LIMIT_EXCEEDED if the stores' history would exceed its budget within the ttl.
+	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*NamedSnapshot, error)
+	// ListSnapshots takes any token.
+	ListSnapshots(context.Context, *ListSnapshotsRequest) (*NamedSnapshotList, error)
+	// DeleteSnapshot returns the remaining snapshots. Repeating a call changes nothing.
+	DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*NamedSnapshotList, error)
 	mustEmbedUnimplementedAdminServiceServer()
 }
 
@@ -164,6 +209,15 @@ func (UnimplementedAdminServiceServer) MoveShards(context.Context, *MoveShardsRe
 }
 func (UnimplementedAdminServiceServer) SplitShards(context.Context, *SplitShardsRequest) (*SplitShardsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitShards not implemented")
+}
+func (UnimplementedAdminServiceServer) CreateSnapshot(context.Context, *CreateSnapshotRequest) (*NamedSnapshot, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateSnapshot not implemented")
+}
+func (UnimplementedAdminServiceServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*NamedSnapshotList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
+func (UnimplementedAdminServiceServer) DeleteSnapshot(context.Context, *DeleteSnapshotRequest) (*NamedSnapshotList, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteSnapshot not implemented")
 }
 func (UnimplementedAdminServiceServer) mustEmbedUnimplementedAdminServiceServer() {}
 func (UnimplementedAdminServiceServer) testEmbeddedByValue()                      {}
@@ -294,6 +348,60 @@ func _AdminService_SplitShards_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminService_CreateSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).CreateSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_CreateSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).CreateSnapshot(ctx, req.(*CreateSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSnapshotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).ListSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_ListSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).ListSnapshots(ctx, req.(*ListSnapshotsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminService_DeleteSnapshot_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteSnapshotRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServiceServer).DeleteSnapshot(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminService_DeleteSnapshot_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServiceServer).DeleteSnapshot(ctx, req.(*DeleteSnapshotRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // AdminService_ServiceDesc is the grpc.ServiceDesc for AdminService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -324,6 +432,18 @@ var AdminService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitShards",
 			Handler:    _AdminService_SplitShards_Handler,
+		},
+		{
+			MethodName: "CreateSnapshot",
+			Handler:    _AdminService_CreateSnapshot_Handler,
+		},
+		{
+			MethodName: "ListSnapshots",
+			Handler:    _AdminService_ListSnapshots_Handler,
+		},
+		{
+			MethodName: "DeleteSnapshot",
+			Handler:    _AdminService_DeleteSnapshot_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

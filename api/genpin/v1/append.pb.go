@@ -2237,6 +2237,131 @@ func (x *ListItemsResponse) GetMarks() []*MarkInvalid {
 	return nil
 }
 
+type ExportShardRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LeaseToken    string                 `protobuf:"bytes,1,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
+	Store         Store                  `protobuf:"varint,2,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
+	Shard         uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportShardRequest) Reset() {
+	*x = ExportShardRequest{}
+	mi := &file_genpin_v1_append_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportShardRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportShardRequest) ProtoMessage() {}
+
+func (x *ExportShardRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportShardRequest.ProtoReflect.Descriptor instead.
+func (*ExportShardRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *ExportShardRequest) GetLeaseToken() string {
+	if x != nil {
+		return x.LeaseToken
+	}
+	return ""
+}
+
+func (x *ExportShardRequest) GetStore() Store {
+	if x != nil {
+		return x.Store
+	}
+	return Store_STORE_UNSPECIFIED
+}
+
+func (x *ExportShardRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+// The first ExportShardResponse has only shard_count and schema, and the others only rows.
+type ExportShardResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the store's shards.
+	ShardCount uint32 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The shard's rows at the lease's generation, as a chunk of a checkpoint; see Mutation and docs/store-protocol.md. It has
+	// no deletes, reverse edges or index rows, and the subkey of a feature row is its group.
+	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
+	// That of the lease's generation.
+	Schema        *Schema `protobuf:"bytes,3,opt,name=schema,proto3" json:"schema,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExportShardResponse) Reset() {
+	*x = ExportShardResponse{}
+	mi := &file_genpin_v1_append_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportShardResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportShardResponse) ProtoMessage() {}
+
+func (x *ExportShardResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_append_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportShardResponse.ProtoReflect.Descriptor instead.
+func (*ExportShardResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ExportShardResponse) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *ExportShardResponse) GetRows() []byte {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *ExportShardResponse) GetSchema() *Schema {
+	if x != nil {
+		return x.Schema
+	}
+	return nil
+}
+
 // Item identifies a feature row, node, edge, unique key, document or named vector.
 type Item struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2259,7 +2384,7 @@ type Item struct {
 
 func (x *Item) Reset() {
 	*x = Item{}
-	mi := &file_genpin_v1_append_proto_msgTypes[29]
+	mi := &file_genpin_v1_append_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2271,7 +2396,7 @@ func (x *Item) String() string {
 func (*Item) ProtoMessage() {}
 
 func (x *Item) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[29]
+	mi := &file_genpin_v1_append_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2284,7 +2409,7 @@ func (x *Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Item.ProtoReflect.Descriptor instead.
 func (*Item) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{29}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Item) GetId() string {
@@ -2359,7 +2484,7 @@ type GetStreamRequest struct {
 
 func (x *GetStreamRequest) Reset() {
 	*x = GetStreamRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[30]
+	mi := &file_genpin_v1_append_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2371,7 +2496,7 @@ func (x *GetStreamRequest) String() string {
 func (*GetStreamRequest) ProtoMessage() {}
 
 func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[30]
+	mi := &file_genpin_v1_append_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2384,7 +2509,7 @@ func (x *GetStreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStreamRequest.ProtoReflect.Descriptor instead.
 func (*GetStreamRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{30}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetStreamRequest) GetStream() string {
@@ -2424,7 +2549,7 @@ type StreamState struct {
 
 func (x *StreamState) Reset() {
 	*x = StreamState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[31]
+	mi := &file_genpin_v1_append_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2561,7 @@ func (x *StreamState) String() string {
 func (*StreamState) ProtoMessage() {}
 
 func (x *StreamState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[31]
+	mi := &file_genpin_v1_append_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2574,7 @@ func (x *StreamState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamState.ProtoReflect.Descriptor instead.
 func (*StreamState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{31}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *StreamState) GetStream() string {
@@ -2580,7 +2705,7 @@ type BeginBackfillRequest struct {
 
 func (x *BeginBackfillRequest) Reset() {
 	*x = BeginBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[32]
+	mi := &file_genpin_v1_append_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2717,7 @@ func (x *BeginBackfillRequest) String() string {
 func (*BeginBackfillRequest) ProtoMessage() {}
 
 func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[32]
+	mi := &file_genpin_v1_append_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2730,7 @@ func (x *BeginBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginBackfillRequest.ProtoReflect.Descriptor instead.
 func (*BeginBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{32}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BeginBackfillRequest) GetStore() Store {
@@ -2658,7 +2783,7 @@ type BackfillChunk struct {
 
 func (x *BackfillChunk) Reset() {
 	*x = BackfillChunk{}
-	mi := &file_genpin_v1_append_proto_msgTypes[33]
+	mi := &file_genpin_v1_append_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2670,7 +2795,7 @@ func (x *BackfillChunk) String() string {
 func (*BackfillChunk) ProtoMessage() {}
 
 func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[33]
+	mi := &file_genpin_v1_append_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2683,7 +2808,7 @@ func (x *BackfillChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillChunk.ProtoReflect.Descriptor instead.
 func (*BackfillChunk) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{33}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BackfillChunk) GetStore() Store {
@@ -2756,7 +2881,7 @@ type EndBackfillRequest struct {
 
 func (x *EndBackfillRequest) Reset() {
 	*x = EndBackfillRequest{}
-	mi := &file_genpin_v1_append_proto_msgTypes[34]
+	mi := &file_genpin_v1_append_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2768,7 +2893,7 @@ func (x *EndBackfillRequest) String() string {
 func (*EndBackfillRequest) ProtoMessage() {}
 
 func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[34]
+	mi := &file_genpin_v1_append_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2781,7 +2906,7 @@ func (x *EndBackfillRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndBackfillRequest.ProtoReflect.Descriptor instead.
 func (*EndBackfillRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{34}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *EndBackfillRequest) GetStore() Store {
@@ -2837,7 +2962,7 @@ type BackfillState struct {
 
 func (x *BackfillState) Reset() {
 	*x = BackfillState{}
-	mi := &file_genpin_v1_append_proto_msgTypes[35]
+	mi := &file_genpin_v1_append_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2849,7 +2974,7 @@ func (x *BackfillState) String() string {
 func (*BackfillState) ProtoMessage() {}
 
 func (x *BackfillState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_append_proto_msgTypes[35]
+	mi := &file_genpin_v1_append_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2862,7 +2987,7 @@ func (x *BackfillState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackfillState.ProtoReflect.Descriptor instead.
 func (*BackfillState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_append_proto_rawDescGZIP(), []int{35}
+	return file_genpin_v1_append_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *BackfillState) GetStore() Store {
@@ -3114,7 +3239,17 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x05items\x18\x01 \x03(\v2\x0f.genpin.v1.ItemR\x05items\x12\x1f\n" +
 	"\vshard_count\x18\x02 \x01(\rR\n" +
 	"shardCount\x12,\n" +
-	"\x05marks\x18\x03 \x03(\v2\x16.genpin.v1.MarkInvalidR\x05marks\"\xf9\x01\n" +
+	"\x05marks\x18\x03 \x03(\v2\x16.genpin.v1.MarkInvalidR\x05marks\"s\n" +
+	"\x12ExportShardRequest\x12\x1f\n" +
+	"\vlease_token\x18\x01 \x01(\tR\n" +
+	"leaseToken\x12&\n" +
+	"\x05store\x18\x02 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\"u\n" +
+	"\x13ExportShardResponse\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12\x12\n" +
+	"\x04rows\x18\x02 \x01(\fR\x04rows\x12)\n" +
+	"\x06schema\x18\x03 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\"\xf9\x01\n" +
 	"\x04Item\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12\x1b\n" +
@@ -3190,7 +3325,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x13BACKFILL_PHASE_OPEN\x10\x01\x12\x1b\n" +
 	"\x17BACKFILL_PHASE_FINISHED\x10\x02\x12\x1c\n" +
 	"\x18BACKFILL_PHASE_CANCELLED\x10\x03\x12\x1a\n" +
-	"\x16BACKFILL_PHASE_EXPIRED\x10\x042\xf4\x06\n" +
+	"\x16BACKFILL_PHASE_EXPIRED\x10\x042\xc4\a\n" +
 	"\rAppendService\x12=\n" +
 	"\x06Append\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse\x12H\n" +
 	"\rStreamAppends\x12\x18.genpin.v1.AppendRequest\x1a\x19.genpin.v1.AppendResponse(\x010\x01\x12;\n" +
@@ -3200,7 +3335,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\tGetStream\x12\x1b.genpin.v1.GetStreamRequest\x1a\x16.genpin.v1.StreamState\x12O\n" +
 	"\fDeleteStream\x12\x1e.genpin.v1.DeleteStreamRequest\x1a\x1f.genpin.v1.DeleteStreamResponse\x12a\n" +
 	"\x12CreateSourceMarker\x12$.genpin.v1.CreateSourceMarkerRequest\x1a%.genpin.v1.CreateSourceMarkerResponse\x12H\n" +
-	"\tListItems\x12\x1b.genpin.v1.ListItemsRequest\x1a\x1c.genpin.v1.ListItemsResponse0\x01\x12;\n" +
+	"\tListItems\x12\x1b.genpin.v1.ListItemsRequest\x1a\x1c.genpin.v1.ListItemsResponse0\x01\x12N\n" +
+	"\vExportShard\x12\x1d.genpin.v1.ExportShardRequest\x1a\x1e.genpin.v1.ExportShardResponse0\x01\x12;\n" +
 	"\tGetSchema\x12\x1b.genpin.v1.GetSchemaRequest\x1a\x11.genpin.v1.Schema\x12J\n" +
 	"\rBeginBackfill\x12\x1f.genpin.v1.BeginBackfillRequest\x1a\x18.genpin.v1.BackfillState\x12H\n" +
 	"\x12StageBackfillChunk\x12\x18.genpin.v1.BackfillChunk\x1a\x18.genpin.v1.BackfillState\x12F\n" +
@@ -3219,7 +3355,7 @@ func file_genpin_v1_append_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_append_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_genpin_v1_append_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_genpin_v1_append_proto_goTypes = []any{
 	(BackfillPhase)(0),                 // 0: genpin.v1.BackfillPhase
 	(*AppendRequest)(nil),              // 1: genpin.v1.AppendRequest
@@ -3251,19 +3387,21 @@ var file_genpin_v1_append_proto_goTypes = []any{
 	(*CreateSourceMarkerResponse)(nil), // 27: genpin.v1.CreateSourceMarkerResponse
 	(*ListItemsRequest)(nil),           // 28: genpin.v1.ListItemsRequest
 	(*ListItemsResponse)(nil),          // 29: genpin.v1.ListItemsResponse
-	(*Item)(nil),                       // 30: genpin.v1.Item
-	(*GetStreamRequest)(nil),           // 31: genpin.v1.GetStreamRequest
-	(*StreamState)(nil),                // 32: genpin.v1.StreamState
-	(*BeginBackfillRequest)(nil),       // 33: genpin.v1.BeginBackfillRequest
-	(*BackfillChunk)(nil),              // 34: genpin.v1.BackfillChunk
-	(*EndBackfillRequest)(nil),         // 35: genpin.v1.EndBackfillRequest
-	(*BackfillState)(nil),              // 36: genpin.v1.BackfillState
-	(*structpb.Struct)(nil),            // 37: google.protobuf.Struct
-	(Store)(0),                         // 38: genpin.v1.Store
-	(*durationpb.Duration)(nil),        // 39: google.protobuf.Duration
-	(*WriteSet)(nil),                   // 40: genpin.v1.WriteSet
-	(*GetSchemaRequest)(nil),           // 41: genpin.v1.GetSchemaRequest
-	(*Schema)(nil),                     // 42: genpin.v1.Schema
+	(*ExportShardRequest)(nil),         // 30: genpin.v1.ExportShardRequest
+	(*ExportShardResponse)(nil),        // 31: genpin.v1.ExportShardResponse
+	(*Item)(nil),                       // 32: genpin.v1.Item
+	(*GetStreamRequest)(nil),           // 33: genpin.v1.GetStreamRequest
+	(*StreamState)(nil),                // 34: genpin.v1.StreamState
+	(*BeginBackfillRequest)(nil),       // 35: genpin.v1.BeginBackfillRequest
+	(*BackfillChunk)(nil),              // 36: genpin.v1.BackfillChunk
+	(*EndBackfillRequest)(nil),         // 37: genpin.v1.EndBackfillRequest
+	(*BackfillState)(nil),              // 38: genpin.v1.BackfillState
+	(*structpb.Struct)(nil),            // 39: google.protobuf.Struct
+	(Store)(0),                         // 40: genpin.v1.Store
+	(*durationpb.Duration)(nil),        // 41: google.protobuf.Duration
+	(*WriteSet)(nil),                   // 42: genpin.v1.WriteSet
+	(*Schema)(nil),                     // 43: genpin.v1.Schema
+	(*GetSchemaRequest)(nil),           // 44: genpin.v1.GetSchemaRequest
 }
 var file_genpin_v1_append_proto_depIdxs = []int32{
 	4,  // 0: genpin.v1.AppendRequest.transactions:type_name -> genpin.v1.Transaction
@@ -3287,55 +3425,59 @@ var file_genpin_v1_append_proto_depIdxs = []int32{
 	21, // 18: genpin.v1.Event.delete_vector:type_name -> genpin.v1.DeleteVector
 	16, // 19: genpin.v1.Event.put_document_with_properties:type_name -> genpin.v1.PutDocument
 	6,  // 20: genpin.v1.Event.erase_entity:type_name -> genpin.v1.EraseEntity
-	37, // 21: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
-	37, // 22: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
-	37, // 23: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
-	37, // 24: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
+	39, // 21: genpin.v1.PutFeatures.values:type_name -> google.protobuf.Struct
+	39, // 22: genpin.v1.PutNode.properties:type_name -> google.protobuf.Struct
+	39, // 23: genpin.v1.PutEdge.properties:type_name -> google.protobuf.Struct
+	39, // 24: genpin.v1.PutDocument.properties:type_name -> google.protobuf.Struct
 	16, // 25: genpin.v1.PutOwnDocument.document:type_name -> genpin.v1.PutDocument
-	38, // 26: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
-	30, // 27: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
-	39, // 28: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
-	40, // 29: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
-	38, // 30: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
-	30, // 31: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
+	40, // 26: genpin.v1.MarkInvalid.store:type_name -> genpin.v1.Store
+	32, // 27: genpin.v1.MarkInvalid.item:type_name -> genpin.v1.Item
+	41, // 28: genpin.v1.OpenStreamRequest.max_source_lag:type_name -> google.protobuf.Duration
+	42, // 29: genpin.v1.OpenStreamRequest.write_set:type_name -> genpin.v1.WriteSet
+	40, // 30: genpin.v1.ListItemsRequest.store:type_name -> genpin.v1.Store
+	32, // 31: genpin.v1.ListItemsResponse.items:type_name -> genpin.v1.Item
 	22, // 32: genpin.v1.ListItemsResponse.marks:type_name -> genpin.v1.MarkInvalid
-	39, // 33: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
-	40, // 34: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
-	38, // 35: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
-	38, // 36: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
-	5,  // 37: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
-	38, // 38: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
-	38, // 39: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
-	0,  // 40: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
-	1,  // 41: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
-	1,  // 42: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
-	7,  // 43: genpin.v1.AppendService.Erase:input_type -> genpin.v1.EraseRequest
-	23, // 44: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
-	31, // 45: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
-	24, // 46: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
-	26, // 47: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
-	28, // 48: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
-	41, // 49: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
-	33, // 50: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
-	34, // 51: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
-	35, // 52: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
-	3,  // 53: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
-	3,  // 54: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
-	3,  // 55: genpin.v1.AppendService.Erase:output_type -> genpin.v1.AppendResponse
-	32, // 56: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
-	32, // 57: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
-	25, // 58: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
-	27, // 59: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
-	29, // 60: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
-	42, // 61: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
-	36, // 62: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
-	36, // 63: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
-	36, // 64: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
-	53, // [53:65] is the sub-list for method output_type
-	41, // [41:53] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	40, // 33: genpin.v1.ExportShardRequest.store:type_name -> genpin.v1.Store
+	43, // 34: genpin.v1.ExportShardResponse.schema:type_name -> genpin.v1.Schema
+	41, // 35: genpin.v1.StreamState.max_source_lag:type_name -> google.protobuf.Duration
+	42, // 36: genpin.v1.StreamState.write_set:type_name -> genpin.v1.WriteSet
+	40, // 37: genpin.v1.BeginBackfillRequest.store:type_name -> genpin.v1.Store
+	40, // 38: genpin.v1.BackfillChunk.store:type_name -> genpin.v1.Store
+	5,  // 39: genpin.v1.BackfillChunk.events:type_name -> genpin.v1.Event
+	40, // 40: genpin.v1.EndBackfillRequest.store:type_name -> genpin.v1.Store
+	40, // 41: genpin.v1.BackfillState.store:type_name -> genpin.v1.Store
+	0,  // 42: genpin.v1.BackfillState.phase:type_name -> genpin.v1.BackfillPhase
+	1,  // 43: genpin.v1.AppendService.Append:input_type -> genpin.v1.AppendRequest
+	1,  // 44: genpin.v1.AppendService.StreamAppends:input_type -> genpin.v1.AppendRequest
+	7,  // 45: genpin.v1.AppendService.Erase:input_type -> genpin.v1.EraseRequest
+	23, // 46: genpin.v1.AppendService.OpenStream:input_type -> genpin.v1.OpenStreamRequest
+	33, // 47: genpin.v1.AppendService.GetStream:input_type -> genpin.v1.GetStreamRequest
+	24, // 48: genpin.v1.AppendService.DeleteStream:input_type -> genpin.v1.DeleteStreamRequest
+	26, // 49: genpin.v1.AppendService.CreateSourceMarker:input_type -> genpin.v1.CreateSourceMarkerRequest
+	28, // 50: genpin.v1.AppendService.ListItems:input_type -> genpin.v1.ListItemsRequest
+	30, // 51: genpin.v1.AppendService.ExportShard:input_type -> genpin.v1.ExportShardRequest
+	44, // 52: genpin.v1.AppendService.GetSchema:input_type -> genpin.v1.GetSchemaRequest
+	35, // 53: genpin.v1.AppendService.BeginBackfill:input_type -> genpin.v1.BeginBackfillRequest
+	36, // 54: genpin.v1.AppendService.StageBackfillChunk:input_type -> genpin.v1.BackfillChunk
+	37, // 55: genpin.v1.AppendService.EndBackfill:input_type -> genpin.v1.EndBackfillRequest
+	3,  // 56: genpin.v1.AppendService.Append:output_type -> genpin.v1.AppendResponse
+	3,  // 57: genpin.v1.AppendService.StreamAppends:output_type -> genpin.v1.AppendResponse
+	3,  // 58: genpin.v1.AppendService.Erase:output_type -> genpin.v1.AppendResponse
+	34, // 59: genpin.v1.AppendService.OpenStream:output_type -> genpin.v1.StreamState
+	34, // 60: genpin.v1.AppendService.GetStream:output_type -> genpin.v1.StreamState
+	25, // 61: genpin.v1.AppendService.DeleteStream:output_type -> genpin.v1.DeleteStreamResponse
+	27, // 62: genpin.v1.AppendService.CreateSourceMarker:output_type -> genpin.v1.CreateSourceMarkerResponse
+	29, // 63: genpin.v1.AppendService.ListItems:output_type -> genpin.v1.ListItemsResponse
+	31, // 64: genpin.v1.AppendService.ExportShard:output_type -> genpin.v1.ExportShardResponse
+	43, // 65: genpin.v1.AppendService.GetSchema:output_type -> genpin.v1.Schema
+	38, // 66: genpin.v1.AppendService.BeginBackfill:output_type -> genpin.v1.BackfillState
+	38, // 67: genpin.v1.AppendService.StageBackfillChunk:output_type -> genpin.v1.BackfillState
+	38, // 68: genpin.v1.AppendService.EndBackfill:output_type -> genpin.v1.BackfillState
+	56, // [56:69] is the sub-list for method output_type
+	43, // [43:56] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_append_proto_init() }
@@ -3374,7 +3516,7 @@ func file_genpin_v1_append_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_append_proto_rawDesc), len(file_genpin_v1_append_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   36,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

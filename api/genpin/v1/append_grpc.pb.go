@@ -27,6 +27,7 @@ const (
 	AppendService_DeleteStream_FullMethodName       = "/genpin.v1.AppendService/DeleteStream"
 	AppendService_CreateSourceMarker_FullMethodName = "/genpin.v1.AppendService/CreateSourceMarker"
 	AppendService_ListItems_FullMethodName          = "/genpin.v1.AppendService/ListItems"
+	AppendService_ExportShard_FullMethodName        = "/genpin.v1.AppendService/ExportShard"
 	AppendService_GetSchema_FullMethodName          = "/genpin.v1.AppendService/GetSchema"
 	AppendService_BeginBackfill_FullMethodName      = "/genpin.v1.AppendService/BeginBackfill"
 	AppendService_StageBackfillChunk_FullMethodName = "/genpin.v1.AppendService/StageBackfillChunk"
@@ -56,6 +57,9 @@ type AppendServiceClient interface {
 	CreateSourceMarker(ctx context.Context, in *CreateSourceMarkerRequest, opts ...grpc.CallOption) (*CreateSourceMarkerResponse, error)
 	// ListItems streams the keys of one shard, so that a producer can delete those that its source no longer has.
 	ListItems(ctx context.Context, in *ListItemsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ListItemsResponse], error)
+	// ExportShard streams the rows of one shard at the generation of a lease. It needs the scope admin, and the generation
+	// must be retained until the first response.
+	ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error)
 	GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
 	// BeginBackfill opens a store's backfill, or returns the open one if it has the same name.
 	// The caller reads its source after this call.
@@ -166,6 +170,25 @@ func (c *appendServiceClient) ListItems(ctx context.Context, in *ListItemsReques
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AppendService_ListItemsClient = grpc.ServerStreamingClient[ListItemsResponse]
 
+func (c *appendServiceClient) ExportShard(ctx context.Context, in *ExportShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportShardResponse], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &AppendService_ServiceDesc.Streams[2], AppendService_ExportShard_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ExportShardRequest, ExportShardResponse]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type AppendService_ExportShardClient = grpc.ServerStreamingClient[ExportShardResponse]
+
 func (c *appendServiceClient) GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*Schema, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Schema)
@@ -229,6 +252,9 @@ type AppendServiceServer interface {
 	CreateSourceMarker(context.Context, *CreateSourceMarkerRequest) (*CreateSourceMarkerResponse, error)
 	// ListItems streams the keys of one shard, so that a producer can delete those that its source no longer has.
 	ListItems(*ListItemsRequest, grpc.ServerStreamingServer[ListItemsResponse]) error
+	// ExportShard streams the rows of one shard at the generation of a lease. It needs the scope admin, and the generation
+	// must be retained until the first response.
+	ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error
 	GetSchema(context.Context, *GetSchemaRequest) (*Schema, error)
 	// BeginBackfill opens a store's backfill, or returns the open one if it has the same name.
 	// The caller reads its source after this call.
@@ -270,6 +296,9 @@ func (UnimplementedAppendServiceServer) CreateSourceMarker(context.Context, *Cre
 }
 func (UnimplementedAppendServiceServer) ListItems(*ListItemsRequest, grpc.ServerStreamingServer[ListItemsResponse]) error {
 	return status.Error(codes.Unimplemented, "method ListItems not implemented")
+}
+func (UnimplementedAppendServiceServer) ExportShard(*ExportShardRequest, grpc.ServerStreamingServer[ExportShardResponse]) error {
+	return status.Error(codes.Unimplemented, "method ExportShard not implemented")
 }
 func (UnimplementedAppendServiceServer) GetSchema(context.Context, *GetSchemaRequest) (*Schema, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSchema not implemented")
@@ -430,6 +459,17 @@ func _AppendService_ListItems_Handler(srv interface{}, stream grpc.ServerStream)
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type AppendService_ListItemsServer = grpc.ServerStreamingServer[ListItemsResponse]
 
+func _AppendService_ExportShard_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ExportShardRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AppendServiceServer).ExportShard(m, &grpc.GenericServerStream[ExportShardRequest, ExportShardResponse]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type AppendService_ExportShardServer = grpc.ServerStreamingServer[ExportShardResponse]
+
 func _AppendService_GetSchema_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(GetSchemaRequest)
 	if err := dec(in); err != nil {
@@ -560,6 +600,11 @@ var AppendService_ServiceDesc = grpc.ServiceDesc{
 		{
 			StreamName:    "ListItems",
 			Handler:       _AppendService_ListItems_Handler,
+			ServerStreams: true,
+		},
+		{
+			StreamName:    "ExportShard",
+			Handler:       _AppendService_ExportShard_Handler,
 			ServerStreams: true,
 		},
 	},

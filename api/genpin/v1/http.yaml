@@ -12,6 +12,9 @@ http:
     - {selector: genpin.v1.AdminService.GetStatus, get: /v1/status}
     - {selector: genpin.v1.AdminService.MoveShards, post: /v1/shards/move, body: "*"}
     - {selector: genpin.v1.AdminService.SplitShards, post: /v1/shards/split, body: "*"}
+    - {selector: genpin.v1.AdminService.CreateSnapshot, post: /v1/snapshots, body: "*"}
+    - {selector: genpin.v1.AdminService.ListSnapshots, get: /v1/snapshots}
+    - {selector: genpin.v1.AdminService.DeleteSnapshot, post: /v1/snapshots/delete, body: "*"}
     - {selector: genpin.v1.AppendService.Append, post: /v1/append, body: "*"}
     - {selector: genpin.v1.AppendService.Erase, post: /v1/erase, body: "*"}
     - {selector: genpin.v1.AppendService.OpenStream, post: /v1/streams/open, body: "*"}

@@ -355,6 +355,26 @@ class ListItemsResponse(_message.Message):
     marks: _containers.RepeatedCompositeFieldContainer[MarkInvalid]
     def __init__(self, items: _Optional[_Iterable[_Union[Item, _Mapping]]] = ..., shard_count: _Optional[int] = ..., marks: _Optional[_Iterable[_Union[MarkInvalid, _Mapping]]] = ...) -> None: ...
 
+class ExportShardRequest(_message.Message):
+    __slots__ = ("lease_token", "store", "shard")
+    LEASE_TOKEN_FIELD_NUMBER: _ClassVar[int]
+    STORE_FIELD_NUMBER: _ClassVar[int]
+    SHARD_FIELD_NUMBER: _ClassVar[int]
+    lease_token: str
+    store: _common_pb2.Store
+    shard: int
+    def __init__(self, lease_token: _Optional[str] = ..., store: _Optional[_Union[_common_pb2.Store, str]] = ..., shard: _Optional[int] = ...) -> None: ...
+
+class ExportShardResponse(_message.Message):
+    __slots__ = ("shard_count", "rows", "schema")
+    SHARD_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ROWS_FIELD_NUMBER: _ClassVar[int]
+    SCHEMA_FIELD_NUMBER: _ClassVar[int]
+    shard_count: int
+    rows: bytes
+    schema: _common_pb2.Schema
+    def __init__(self, shard_count: _Optional[int] = ..., rows: _Optional[bytes] = ..., schema: _Optional[_Union[_common_pb2.Schema, _Mapping]] = ...) -> None: ...
+
 class Item(_message.Message):
     __slots__ = ("id", "group", "node_type", "edge_type", "target_id", "value_hash", "key_name", "owner_id", "vector_name")
     ID_FIELD_NUMBER: _ClassVar[int]

@@ -1,0 +1,66 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+)
+
+// CreateSnapshot keeps the generation of leaseToken readable for ttl, or with an empty one the newest. Any process can read
+// it with the result's LeaseToken. Repeating the call with that token sets the snapshot's remaining time to ttl.
+func (c *Client) CreateSnapshot(ctx context.Context, name, leaseToken string, ttl time.Duration) (*genpinv1.NamedSnapshot, error) {
+	if leaseToken == "" {
+		// Any read gives a lease.
+		response, err := c.GetContext(ctx, &genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "genpin.snapshot"}})
+		if err != nil {
+			return nil, err
+		}
+		leaseToken = response.LeaseToken
+	}
+	request := &genpinv1.CreateSnapshotRequest{Name: name, LeaseToken: leaseToken, Ttl: durationpb.New(ttl)}
+	return callAdmin(ctx, c, genpinv1.AdminServiceClient.CreateSnapshot, request)
+}
+
+// ListSnapshots returns the named snapshots, including those that have failed and not yet expired.
+func (c *Client) ListSnapshots(ctx context.Context) (*genpinv1.NamedSnapshotList, error) {
+	return callAdmin(ctx, c, genpinv1.AdminServiceClient.ListSnapshots, &genpinv1.ListSnapshotsRequest{})
+}
+
+// FindSnapshot returns the snapshot called name. It fails with LEASE_EXPIRED if there is none, or if that has failed.
+func (c *Client) FindSnapshot(ctx context.Context, name string) (*genpinv1.NamedSnapshot, error) {
+	list, err := c.ListSnapshots(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, snapshot := range list.Snapshots {
+		if snapshot.Name == name && snapshot.Failure != "" {
+			return nil, apierror.New(apierror.LeaseExpired, "snapshot %q has failed: %s", name, snapshot.Failure)
+		}
+		if snapshot.Name == name {
+			return snapshot, nil
+		}
+	}
+	return nil, apierror.New(apierror.LeaseExpired, "no snapshot is named %q; it may have expired", name)
+}
+
+// DeleteSnapshot ends the snapshot called name, if there is one.
+func (c *Client) DeleteSnapshot(ctx context.Context, name string) error {
+	_, err := callAdmin(ctx, c, genpinv1.AdminServiceClient.DeleteSnapshot, &genpinv1.DeleteSnapshotRequest{Name: name})
+	return err
+}
+
+// ExportShard passes the rows of one shard to the function that beginAttempt returns, until that fails or ctx ends. After a
+// failover it calls beginAttempt again, and repeats all rows.
+func (c *Client) ExportShard(
+	ctx context.Context, request *genpinv1.ExportShardRequest, beginAttempt func() (visit func(*genpinv1.ExportShardResponse) error),
+) error {
+	pool, err := c.getOutboxPool(ctx)
+	if err != nil {
+		return err
+	}
+	return streamWithFailover(ctx, pool, genpinv1.AppendServiceClient.ExportShard, request, beginAttempt)
+}
