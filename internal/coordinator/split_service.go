@@ -10,6 +10,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/placement"
 )
 
@@ -54,8 +55,8 @@ func (p *publisher) planSplit(request *genpinv1.SplitShardsRequest, config *clus
 	case int(request.ShardCount) != 2*shards.getShardCount():
 		return nil, apierror.NewInvalidField("shard_count", request.ShardCount,
 			"the %s store has %d shards, and a split doubles them", storeName, shards.getShardCount())
-	case request.ShardCount > cluster.SlotCount:
-		return nil, apierror.NewLimitExceeded("shard_count", int(request.ShardCount), cluster.SlotCount, "shards")
+	case request.ShardCount > limits.MaxShardCount:
+		return nil, apierror.NewLimitExceeded("shard_count", int(request.ShardCount), limits.MaxShardCount, "shards")
 	}
 	if err := format.Require(p.outbox.formatVersion, format.V4, "a split"); err != nil {
 		return nil, err

@@ -19,6 +19,8 @@ const (
 	MaxLabelBytes        = 1024
 	MaxLabelsPerDocument = 1024
 
+	MaxShardCount = 4096 // of a store, which is one for each slot
+
 	MaxNamedVectors = 8 // that are not dropped
 	MinRecall       = 0.5
 
