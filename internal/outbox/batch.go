@@ -115,7 +115,7 @@ func (f *flusher) run(ctx context.Context) error {
 			_ = wait.Receive(interval, due.done)
 		}
 		f.isFlushing.Store(false)
-		f.link.announceProgress()
+		f.link.announceFlush()
 		<-interval.Done()
 		cancel()
 	}

@@ -49,6 +49,15 @@ func (l *sequencerLink) announceProgress() {
 	}
 }
 
+// announceFlush is announceProgress for the end of a round of the flusher.
+func (l *sequencerLink) announceFlush() {
+	if l.route.IsLocalLeader() {
+		wait.Notify(l.sequencer.flushSignal)
+	} else {
+		wait.Notify(l.reportSignal)
+	}
+}
+
 // run keeps a SyncCuts call open whenever another node leads the sequencer.
 func (l *sequencerLink) run(ctx context.Context) error {
 	for ctx.Err() == nil {

@@ -52,6 +52,8 @@ type sequencerMember struct {
 	applyError error
 	// workSignal is notified when a cut may be due.
 	workSignal chan struct{}
+	// flushSignal is notified when this node's flusher has ended a round.
+	flushSignal chan struct{}
 
 	// proposalMutex admits one proposal at a time, so each draft follows the applied head.
 	proposalMutex wait.Mutex
@@ -79,7 +81,7 @@ type sequencerMember struct {
 func newSequencerMember(env *environment, logConfig cutlog.Config) *sequencerMember {
 	m := &sequencerMember{
 		node: env.node, router: env.router, ctx: env.ctx, fail: env.fail, cutBytes: env.metrics.cutBytes,
-		route: logConfig.Route, workSignal: make(chan struct{}, 1),
+		route: logConfig.Route, workSignal: make(chan struct{}, 1), flushSignal: make(chan struct{}, 1),
 		reports: sequencer.NewProgressReports(env.node.Config.Outbox.PartitionCount),
 	}
 	m.cuts = cutlog.NewLocal(logConfig)
@@ -225,43 +227,41 @@ func (m *sequencerMember) CommitCommand(ctx context.Context, edit func(*sequence
 	}
 }
 
-// run cuts while this member leads: once per cut interval on average, and at once after an idle
-// interval. A cut may be half an interval early, so that cuts stay in phase with the flusher.
+// run cuts while this member leads, at the times that sequencer.CutSchedule allows.
 func (m *sequencerMember) run(ctx context.Context) error {
-	interval, retryTimer := m.node.Config.Outbox.CutInterval, time.NewTimer(0)
-	var dueTime time.Time
-	for {
+	schedule := sequencer.CutSchedule{Interval: m.node.Config.Outbox.CutInterval}
+	timer := time.NewTimer(0)
+	hasFlushed := false
+	for ctx.Err() == nil {
 		leadership, leadershipChanged := m.group.WatchLeadership()
+		workSignal := m.workSignal
 		if leadership.IsLeader {
-			if now := time.Now(); now.After(dueTime) {
-				dueTime = now
-			}
+			startTime := time.Now()
 			hasCut, retryDelay, err := m.cutOnce()
-			if err != nil {
+			switch {
+			case err != nil:
 				return err
-			}
-			// The watermark paces a span, for which all other appends wait.
-			if hasCut && m.cuts.GetHead().PartialEntry != nil && ctx.Err() == nil {
+			case hasCut && m.cuts.GetHead().PartialEntry != nil:
+				// The watermark paces a span, for which all other appends wait.
 				continue
-			}
-			if hasCut {
-				if dueTime = dueTime.Add(interval); wait.Sleep(ctx, time.Until(dueTime)-interval/2) != nil {
-					return nil
-				}
-				continue
-			}
-			if retryDelay > 0 {
-				retryTimer.Reset(retryDelay)
+			case hasCut:
+				workSignal = nil
+				timer.Reset(time.Until(schedule.RecordCut(startTime, hasFlushed)))
+			case retryDelay > 0:
+				timer.Reset(retryDelay)
 			}
 		}
+		hasFlushed = false
 		select {
-		case <-m.workSignal:
-		case <-retryTimer.C:
+		case <-m.flushSignal:
+			hasFlushed = true
+		case <-workSignal:
+		case <-timer.C:
 		case <-leadershipChanged:
 		case <-ctx.Done():
-			return nil
 		}
 	}
+	return nil
 }
 
 // cutOnce commits one cut if one is due. retryDelay is nonzero if one may become due without a
