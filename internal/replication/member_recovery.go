@@ -88,8 +88,12 @@ func (m *member) skipPeer(peer uint64) {
 	}
 }
 
-// repeatSkips applies declaredLost, with the checks of an operator's command.
+// repeatSkips applies declaredLost, with the checks of an operator's command. Those pass for a peer that this incarnation
+// has never heard, so one that has returned first gets pollTicks to answer.
 func (m *member) repeatSkips() {
+	if m.tickCount < pollTicks {
+		return
+	}
 	for _, peer := range m.declaredLost.listIDs() {
 		if m.recovery != nil && m.canSkipPeer(peer) {
 			m.skipPeer(peer)
