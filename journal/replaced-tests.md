@@ -85,7 +85,7 @@ The deleted tests of `pebble` were compared by their assertions.
 | `TestSilentStreamIsReplaced` | The router's test now assumes the lost connection; `TestCallsReconnectAfterTheirConnectionGoesSilent` has a real one |
 | `TestIdleReplicasAreProbedInTurn`, `TestLocationIndexMatchesMap`, `TestExcessBatchesAreRefused`, the tests of compression, of layouts and of lost members | The new rate within 1 instead of 2; moved to `internal/hashindex`; otherwise the same assertions |
 
-## Three tests whose precondition was a race (not reviewed by anyone else)
+## Three tests whose precondition was a race
 
 | Test | Cause | Change |
 |---|---|---|
@@ -107,3 +107,17 @@ a new cut covers the discarded write again. Set 0 takes appends as soon as a nod
 
 The test now chooses the partition, and runs both cases. It still requires the old value while set 1 is cut off, and the later write at the end. It also requires the exact
 value after set 1's first new cut, in a later epoch, and a later write to each set.
+
+## Review of the last two sections and of two fixes, by a model that wrote none of them
+
+| Change | Verdict |
+|---|---|
+| `old-disk` waits for a second trim | As strict: the replicas must still restore a backup. `findRequiredGeneration` can return an older backup while the first segment exists, as stated. The wait makes the precondition likely, and does not observe it |
+| `TestInjectedPartitionHoldsSharedBytes` | As strict for what is promised. It still fails if a partition lets a byte pass, or if no later write uses the memory. It no longer requires that of the very first write, which nothing promises |
+| `TestPartitionTimesCallsOutInsteadOfFailingThem` | As strict. Only the order of two starts changed |
+| `TestDiscardedCutsOfAnotherSetAreNotMerged` | Stricter in what it asserts, and both sets are covered. But it is also a narrower promise: a write that is acknowledged before the returning set's first cut can be overwritten by a discarded one, and no test makes one now. That is outside the fault model, and docs/guarantees.md says so |
+| `a0718c29`, the repeated skip | Right in its aim, with a defect. The checks pass for a peer that was never heard, so it skipped at the first tick, also a member that had returned with its entries. It now waits 20 ticks. It had no test of its own; `repeated_skip_test.go` has both cases |
+| `c989e800`, the definition's generation | Right: a host samples at its applied generation. Another host's sample can be older by that host's lag, which only delays a new training. No test fails without it; `test/recall` meets the case only when publication lags |
+
+`TestCoordinatorsWithDisksFromBeforeAReplacementCanSkipTheRemovedOne` failed once during this review. `coordinator-0` began to listen 44 ms after `skip-member` had run, which says that
+such a member was not told. The test now waits until all three listen. Its assertions are unchanged.

@@ -229,6 +229,10 @@ func TestCoordinatorsWithDisksFromBeforeAReplacementCanSkipTheRemovedOne(t *test
 			c.SwapDisk(name, disk)
 		}
 		c.Start("coordinator-0", "coordinator-1", "coordinator-3")
+		// The command does not tell a member that is not running yet.
+		for name := range disks {
+			c.waitForLogLines(name, "msg=listening", 2)
+		}
 		c.WaitForOutput("status", "", "genpin skip-member coordinator-2")
 		c.WaitForOutput("skip-member coordinator-2", "", "no longer waits for coordinator-2")
 		c.requireService()
