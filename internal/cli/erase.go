@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"log/slog"
@@ -28,9 +27,8 @@ func newEraseCommand() *cobra.Command {
 				return err
 			}
 		}
-		receipt, err := callWithTimeout(invocation, func(ctx context.Context) (*genpinv1.AppendResponse, error) {
-			return invocation.client.Erase(ctx, invocation.arguments...)
-		})
+		// The scan of a large graph outlasts any timeout of a call. Without one, the client gives up once its attempts keep failing.
+		receipt, err := invocation.client.Erase(invocation.command.Context(), invocation.arguments...)
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,9 @@
 // leads to the entity can be on any. A host replaces each by the deletes of the rows that it has at that point of the
 // log, before the commit (Expand). So no engine, commit log or checkpoint knows of erasures, and replicas agree.
 //
+// A graph shard has no index by target, so it finds the rows by a scan, and applies nothing meanwhile. The call Erase
+// therefore has the hosts scan first, in the background, and appends the event once they have the rows (Watchlist).
+//
 // A backfill may have read its source before the erasure, and write the entity's rows afterwards. While one is open, a
 // shard's state therefore has a digest of each erased key, and Expand turns those writes into deletes.
 //

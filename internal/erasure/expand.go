@@ -25,12 +25,13 @@ func computeDigest(key []byte) keyDigest {
 // Expand replaces the erasures in batch by deletes. backend is a shard of store that has committed exactly the generations
 // before batch, and control is that of its state. A batch needs the call if it has an erasure, or control has erased keys.
 //
-// It replaces elements of batch.Slices, and modifies none. For a graph shard, a batch with erasures costs one scan.
+// It replaces elements of batch.Slices, and modifies none. For a graph shard, a batch with erasures costs one scan,
+// unless watchlist has all their keys.
 func Expand(
-	ctx context.Context, store genpinv1.Store, backend storekit.Backend, control *genpinv1.StoreControl,
-	batch *genpinv1.CommitBatch,
+	ctx context.Context, store genpinv1.Store, backend storekit.Backend, watchlist *Watchlist,
+	control *genpinv1.StoreControl, batch *genpinv1.CommitBatch,
 ) error {
-	tracker, err := loadRows(ctx, store, backend, batch)
+	tracker, err := loadRows(ctx, store, backend, watchlist, batch)
 	if err != nil {
 		return fmt.Errorf("find the rows of erased keys: %w", err)
 	}

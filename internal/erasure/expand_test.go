@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,8 +20,10 @@ import (
 // engineBackend has the methods of a backend that Expand calls.
 type engineBackend struct {
 	storekit.Backend
-	engine mvcc.Engine
-	state  *genpinv1.ReplicaState
+	engine        mvcc.Engine
+	state         *genpinv1.ReplicaState
+	watchlist     erasure.Watchlist
+	snapshotCount int
 }
 
 type engineSnapshot struct {
@@ -36,12 +39,21 @@ func (s engineSnapshot) AppendChunk(buffer []byte, _ int) ([]byte, bool, error) 
 func (s engineSnapshot) Close() { s.exporter.Close() }
 
 func (b *engineBackend) OpenSnapshot(context.Context) (storekit.Snapshot, error) {
+	b.snapshotCount++
 	exporter, err := b.engine.Export(0, b.state.Generation)
 	return engineSnapshot{exporter: exporter}, err
 }
 
 // Lookup returns one row at a time.
 func (b *engineBackend) Lookup(_ context.Context, lookups []storekit.Lookup, results *storekit.Results) error {
+	if lookup := lookups[0]; lookup.ScanLimit == 0 {
+		value, generation, err := b.engine.Get(lookup.Key, lookup.Subkeys[0], lookup.Generation, nil)
+		if generation != 0 {
+			results.AddRow(lookup.Subkeys[0], value, generation)
+		}
+		results.EndResult(false)
+		return err
+	}
 	var rows mvcc.Rows
 	options := mvcc.ScanOptions{After: lookups[0].ScanAfter, HasAfter: true, Limit: 1}
 	hasMore, err := b.engine.Scan(lookups[0].Key, lookups[0].Generation, options, &rows)
@@ -70,6 +82,22 @@ func (b *engineBackend) commitBatch(t *testing.T, batch *genpinv1.CommitBatch) {
 		}
 	}
 	b.state = storekit.AdvanceState(b.state, batch)
+	b.watchlist.ObserveBatch(batch)
+}
+
+func (b *engineBackend) prepareErasure(t *testing.T, keys ...string) {
+	b.watchlist.AddKeys(keys, time.Time{})
+	require.NoError(t, b.watchlist.Scan(func(visit func(*storekit.Mutation)) error {
+		exporter, err := b.engine.Export(0, b.state.Generation)
+		require.NoError(t, err)
+		defer exporter.Close()
+		return mvcc.VisitChunks(exporter, func(chunk []byte) error {
+			return mvcc.DecodeChunk(chunk, func(version mvcc.Version) error {
+				visit(&version.Mutation)
+				return nil
+			})
+		})
+	}))
 }
 
 type modelRow struct{ key, subkey string }
@@ -188,7 +216,7 @@ func (b *engineBackend) requireRows(t *testing.T, generation uint64, expected ma
 
 // Replicas divide the log into different batches, so every generation must equal the model whatever the division.
 func TestExpandedBatchesMatchTheModel(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		m := &shardModel{
 			random: rand.New(rand.NewPCG(seed, 0)), store: genpinv1.Store_STORE_GRAPH,
 			rows: map[modelRow]modelValue{}, liveGenerations: map[modelRow]uint64{}, erasedGenerations: map[string]uint64{},
@@ -205,7 +233,13 @@ func TestExpandedBatchesMatchTheModel(t *testing.T) {
 				batch.Slices = append(batch.Slices, m.drawSlice(batch.ThroughGeneration))
 				expected[batch.ThroughGeneration] = maps.Clone(m.rows)
 			}
-			require.NoError(t, erasure.Expand(t.Context(), m.store, backend, backend.state.Control, batch))
+			if m.store == genpinv1.Store_STORE_GRAPH && seed%2 == 1 {
+				if m.random.IntN(4) == 0 {
+					backend.watchlist.ExpireKeys(time.Time{}.Add(time.Hour))
+				}
+				backend.prepareErasure(t, "id0", "id1", "id2", fmt.Sprint("id", m.random.IntN(4)))
+			}
+			require.NoError(t, erasure.Expand(t.Context(), m.store, backend, &backend.watchlist, backend.state.Control, batch))
 			backend.commitBatch(t, batch)
 			for generation, rows := range expected {
 				backend.requireRows(t, generation, rows)
@@ -217,4 +251,26 @@ func TestExpandedBatchesMatchTheModel(t *testing.T) {
 		require.NotZero(t, m.erasedRowCount)
 		require.NoError(t, backend.engine.Close())
 	}
+}
+
+func TestPreparedErasureNeedsNoScan(t *testing.T) {
+	backend := &engineBackend{engine: mvcc.NewMemoryEngine(), state: &genpinv1.ReplicaState{}}
+	defer backend.engine.Close()
+	commitMutation := func(key, subkey string) {
+		mutation := &genpinv1.Mutation{Key: []byte(key), Subkey: []byte(subkey), Delete: subkey == storewire.ErasureSubkey}
+		list, _ := (&genpinv1.MutationList{Mutations: []*genpinv1.Mutation{mutation}}).MarshalVT()
+		generation := backend.state.Generation + 1
+		batch := &genpinv1.CommitBatch{
+			AfterGeneration: generation - 1, ThroughGeneration: generation,
+			Slices: []*genpinv1.GenerationSlice{{Generation: generation, LiveMutations: list}},
+		}
+		require.NoError(t, erasure.Expand(t.Context(), genpinv1.Store_STORE_GRAPH, backend, &backend.watchlist, nil, batch))
+		backend.commitBatch(t, batch)
+	}
+	commitMutation("id1", "owns\x00id0")
+	backend.prepareErasure(t, "id0")
+	commitMutation("id2", "owns\x00id0")
+	commitMutation("id0", storewire.ErasureSubkey)
+	backend.requireRows(t, backend.state.Generation, nil)
+	require.Zero(t, backend.snapshotCount)
 }

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/schema"
@@ -62,29 +64,26 @@ func scanShard(ctx context.Context, backend storekit.Backend, visit func(*storek
 	return nil
 }
 
-// scanKey calls visit with each row that key has at generation. It leaves out the empty subkey, which neither an entity's
+// readRows calls visit with each row that lookup selects. A scan leaves out the empty subkey, which neither an entity's
 // features nor an owner's documents have.
-func scanKey(
-	ctx context.Context, backend storekit.Backend, key []byte, generation uint64, visit func(*storekit.Version),
-) error {
-	lookups := []storekit.Lookup{{Generation: generation, Key: key, ScanLimit: lookupRowLimit}}
+func readRows(ctx context.Context, backend storekit.Backend, lookup storekit.Lookup, visit func(*storekit.Version)) error {
 	for {
 		var results storekit.Results
 		var response genpinv1.StoreReadResponse
-		if err := backend.Lookup(ctx, lookups, &results); err != nil {
+		if err := backend.Lookup(ctx, []storekit.Lookup{lookup}, &results); err != nil {
 			return err
 		}
 		if err := response.UnmarshalVTUnsafe(results.Buffer); err != nil {
 			return err
 		}
 		if len(response.Lookups) != 1 || response.Lookups[0].Error != nil {
-			return fmt.Errorf("the lookup of an erased key has the results %v, expected one without an error", response.Lookups)
+			return fmt.Errorf("a lookup has the results %v, expected one without an error", response.Lookups)
 		}
 		result := response.Lookups[0]
 		for _, row := range result.Rows {
-			mutation := storekit.Mutation{Key: key, Subkey: row.Subkey}
+			mutation := storekit.Mutation{Key: lookup.Key, Subkey: row.Subkey, Value: row.Value}
 			visit(&storekit.Version{Mutation: mutation, Generation: row.WrittenGeneration})
-			lookups[0].ScanAfter = row.Subkey
+			lookup.ScanAfter = row.Subkey
 		}
 		if !result.HasMore {
 			return nil
@@ -113,7 +112,7 @@ type rowTracker struct {
 
 // loadRows returns a tracker with the versions that backend has before batch.
 func loadRows(
-	ctx context.Context, store genpinv1.Store, backend storekit.Backend, batch *genpinv1.CommitBatch,
+	ctx context.Context, store genpinv1.Store, backend storekit.Backend, watchlist *Watchlist, batch *genpinv1.CommitBatch,
 ) (*rowTracker, error) {
 	t := &rowTracker{store: store, rows: map[rowKey]*trackedRow{}, rowsByOwner: map[string]map[*trackedRow]struct{}{}}
 	err := visitBatch(batch, func(mutation *storekit.Mutation) {
@@ -136,15 +135,45 @@ func loadRows(
 			t.recordWrite(&version.Mutation, version.Generation, 0)
 		}
 	}
-	if store == genpinv1.Store_STORE_GRAPH {
+	lookups, isComplete := t.planLookups(watchlist, batch)
+	if !isComplete {
 		return t, scanShard(ctx, backend, addVersion)
 	}
-	for key := range t.rowsByOwner {
-		if err := scanKey(ctx, backend, []byte(key), batch.AfterGeneration, addVersion); err != nil {
+	for _, lookup := range lookups {
+		lookup.Generation = batch.AfterGeneration
+		if err := readRows(ctx, backend, lookup, addVersion); err != nil {
 			return nil, err
 		}
 	}
 	return t, nil
+}
+
+// planLookups returns lookups that find the rows of the erased keys, if there are any such.
+//
+// A lookup shows neither a delete nor whether a backfill has written a row, so the tracker may misjudge whether a backfill's
+// mutation is skipped. That only causes the delete of an absent row, unless the row is a unique key, whose owner can change.
+func (t *rowTracker) planLookups(watchlist *Watchlist, batch *genpinv1.CommitBatch) (lookups []storekit.Lookup, isComplete bool) {
+	keys := slices.Collect(maps.Keys(t.rowsByOwner))
+	if t.store != genpinv1.Store_STORE_GRAPH {
+		for _, key := range keys {
+			lookups = append(lookups, storekit.Lookup{Key: []byte(key), ScanLimit: lookupRowLimit})
+		}
+		return lookups, true
+	}
+	rows, isComplete := watchlist.listRows(keys)
+	isWatched := map[rowKey]bool{}
+	for _, row := range rows {
+		isWatched[row] = true
+		lookups = append(lookups, storekit.Lookup{Key: []byte(row.key), Subkeys: [][]byte{[]byte(row.subkey)}})
+	}
+	// loadRows has decoded the batch.
+	_ = visitBatch(batch, func(mutation *storekit.Mutation) {
+		if mutation.Backfill && schema.IsKeySubkey(mutation.Subkey) {
+			row := rowKey{string(mutation.Key), string(mutation.Subkey)}
+			isComplete = isComplete && !isWatched[row] && t.rows[row] == nil
+		}
+	})
+	return lookups, isComplete
 }
 
 func visitBatch(batch *genpinv1.CommitBatch, visit func(*storekit.Mutation)) error {

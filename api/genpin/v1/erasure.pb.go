@@ -230,6 +230,95 @@ func (x *ErasureHolder) GetCause() string {
 	return ""
 }
 
+type PrepareErasureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	EntityIds     []string               `protobuf:"bytes,1,rep,name=entity_ids,json=entityIds,proto3" json:"entity_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareErasureRequest) Reset() {
+	*x = PrepareErasureRequest{}
+	mi := &file_genpin_v1_erasure_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareErasureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareErasureRequest) ProtoMessage() {}
+
+func (x *PrepareErasureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_erasure_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareErasureRequest.ProtoReflect.Descriptor instead.
+func (*PrepareErasureRequest) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_erasure_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PrepareErasureRequest) GetEntityIds() []string {
+	if x != nil {
+		return x.EntityIds
+	}
+	return nil
+}
+
+type PrepareErasureResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Repeat the call until this is false.
+	IsScanning    bool `protobuf:"varint,1,opt,name=is_scanning,json=isScanning,proto3" json:"is_scanning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareErasureResponse) Reset() {
+	*x = PrepareErasureResponse{}
+	mi := &file_genpin_v1_erasure_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareErasureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareErasureResponse) ProtoMessage() {}
+
+func (x *PrepareErasureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_erasure_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareErasureResponse.ProtoReflect.Descriptor instead.
+func (*PrepareErasureResponse) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_erasure_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PrepareErasureResponse) GetIsScanning() bool {
+	if x != nil {
+		return x.IsScanning
+	}
+	return false
+}
+
 var File_genpin_v1_erasure_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_erasure_proto_rawDesc = "" +
@@ -249,7 +338,15 @@ const file_genpin_v1_erasure_proto_rawDesc = "" +
 	"\aholders\x18\x05 \x03(\v2\x18.genpin.v1.ErasureHolderR\aholders\"9\n" +
 	"\rErasureHolder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05cause\x18\x02 \x01(\tR\x05causeB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"\x05cause\x18\x02 \x01(\tR\x05cause\"6\n" +
+	"\x15PrepareErasureRequest\x12\x1d\n" +
+	"\n" +
+	"entity_ids\x18\x01 \x03(\tR\tentityIds\"9\n" +
+	"\x16PrepareErasureResponse\x12\x1f\n" +
+	"\vis_scanning\x18\x01 \x01(\bR\n" +
+	"isScanning2g\n" +
+	"\x0eErasureService\x12U\n" +
+	"\x0ePrepareErasure\x12 .genpin.v1.PrepareErasureRequest\x1a!.genpin.v1.PrepareErasureResponseB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_erasure_proto_rawDescOnce sync.Once
@@ -263,19 +360,23 @@ func file_genpin_v1_erasure_proto_rawDescGZIP() []byte {
 	return file_genpin_v1_erasure_proto_rawDescData
 }
 
-var file_genpin_v1_erasure_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_genpin_v1_erasure_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_genpin_v1_erasure_proto_goTypes = []any{
-	(*ErasureSchedule)(nil),     // 0: genpin.v1.ErasureSchedule
-	(*ErasureStatus)(nil),       // 1: genpin.v1.ErasureStatus
-	(*ErasureHolder)(nil),       // 2: genpin.v1.ErasureHolder
-	(*durationpb.Duration)(nil), // 3: google.protobuf.Duration
+	(*ErasureSchedule)(nil),        // 0: genpin.v1.ErasureSchedule
+	(*ErasureStatus)(nil),          // 1: genpin.v1.ErasureStatus
+	(*ErasureHolder)(nil),          // 2: genpin.v1.ErasureHolder
+	(*PrepareErasureRequest)(nil),  // 3: genpin.v1.PrepareErasureRequest
+	(*PrepareErasureResponse)(nil), // 4: genpin.v1.PrepareErasureResponse
+	(*durationpb.Duration)(nil),    // 5: google.protobuf.Duration
 }
 var file_genpin_v1_erasure_proto_depIdxs = []int32{
-	3, // 0: genpin.v1.ErasureStatus.age:type_name -> google.protobuf.Duration
-	3, // 1: genpin.v1.ErasureStatus.deadline:type_name -> google.protobuf.Duration
+	5, // 0: genpin.v1.ErasureStatus.age:type_name -> google.protobuf.Duration
+	5, // 1: genpin.v1.ErasureStatus.deadline:type_name -> google.protobuf.Duration
 	2, // 2: genpin.v1.ErasureStatus.holders:type_name -> genpin.v1.ErasureHolder
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
+	3, // 3: genpin.v1.ErasureService.PrepareErasure:input_type -> genpin.v1.PrepareErasureRequest
+	4, // 4: genpin.v1.ErasureService.PrepareErasure:output_type -> genpin.v1.PrepareErasureResponse
+	4, // [4:5] is the sub-list for method output_type
+	3, // [3:4] is the sub-list for method input_type
 	3, // [3:3] is the sub-list for extension type_name
 	3, // [3:3] is the sub-list for extension extendee
 	0, // [0:3] is the sub-list for field type_name
@@ -292,9 +393,9 @@ func file_genpin_v1_erasure_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_erasure_proto_rawDesc), len(file_genpin_v1_erasure_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
-			NumServices:   0,
+			NumServices:   1,
 		},
 		GoTypes:           file_genpin_v1_erasure_proto_goTypes,
 		DependencyIndexes: file_genpin_v1_erasure_proto_depIdxs,

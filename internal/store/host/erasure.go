@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/erasure"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -30,7 +31,7 @@ func (f *follower) expandErasures(ctx context.Context, batches []shardBatch) err
 			expansions.SetLimit(max(runtime.GOMAXPROCS(0)/processorsPerScan, 1))
 		}
 		expansions.Go(func() error {
-			if err := erasure.Expand(ctx, f.host.store, m.Backend, control, batch.CommitBatch); err != nil {
+			if err := erasure.Expand(ctx, f.host.store, m.Backend, m.GetWatchlist(), control, batch.CommitBatch); err != nil {
 				m.err = fmt.Errorf("%w: %w", storekit.ErrUnavailable, err)
 				return errRegroup
 			}
@@ -41,4 +42,22 @@ func (f *follower) expandErasures(ctx context.Context, batches []shardBatch) err
 		return nil
 	}
 	return expansions.Wait()
+}
+
+// erasureService implements ErasureService.
+type erasureService struct {
+	genpinv1.UnimplementedErasureServiceServer
+	host *Host
+}
+
+func (s *erasureService) PrepareErasure(
+	_ context.Context, request *genpinv1.PrepareErasureRequest,
+) (*genpinv1.PrepareErasureResponse, error) {
+	response := &genpinv1.PrepareErasureResponse{}
+	for _, held := range s.host.listShards() {
+		if s.host.store == genpinv1.Store_STORE_GRAPH && held.PrepareErasure(request.EntityIds) {
+			response.IsScanning = true
+		}
+	}
+	return response, nil
 }

@@ -149,6 +149,7 @@ func Run(ctx context.Context, n *node.Node, storage Storage) (err error) {
 	}
 	genpinv1.RegisterStoreServiceServer(n.GRPC, &readService{Host: h})
 	genpinv1.RegisterCheckpointServiceServer(n.GRPC, &transferService{host: h})
+	genpinv1.RegisterErasureServiceServer(n.GRPC, &erasureService{host: h})
 
 	group, groupContext := errgroup.WithContext(ctx)
 	if maintainer, isMaintainer := storage.(Maintainer); isMaintainer {

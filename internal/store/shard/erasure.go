@@ -26,6 +26,8 @@ type erasureRound struct {
 
 // shardErasure is the progress of a shard and its backups in the rounds.
 type shardErasure struct {
+	// watchlist is replaced after the view, whenever the data is loaded or restored.
+	watchlist atomic.Pointer[erasure.Watchlist]
 	// round is nil before the first.
 	round atomic.Pointer[erasureRound]
 	// dueGeneration is that of the newest round for which the backend has been asked to rewrite its files.
@@ -47,6 +49,7 @@ func (s *Shard) getErasureTiming() erasure.Timing {
 // UpdateErasure notices a new round, and passes it to the backend after the fraction delayFraction of the hosts' delay.
 // It does not block. Calls must not be concurrent.
 func (s *Shard) UpdateErasure(delayFraction float64) {
+	s.GetWatchlist().ExpireKeys(time.Now())
 	current := s.GetView()
 	generation := current.Control.GetErasureGeneration()
 	directive := s.GetDirective(current.HistoryId)

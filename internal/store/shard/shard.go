@@ -19,8 +19,10 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/erasure"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -42,6 +44,8 @@ type Environment struct {
 	RestorePermits *semaphore.Weighted
 	// Restores counts by source, and Backups by result.
 	Restores, Backups *prometheus.CounterVec
+
+	erasureScanMutex wait.Mutex
 }
 
 // View is an immutable description of what can be read.
@@ -104,6 +108,7 @@ func New(environment *Environment, identity *genpinv1.ShardIdentity, backend sto
 	}
 	s.view.Store(&View{ReplicaState: &genpinv1.ReplicaState{}})
 	s.directive.Store(&genpinv1.ReplicaDirective{})
+	s.erasure.watchlist.Store(&erasure.Watchlist{})
 	s.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
 	return s
 }
@@ -131,6 +136,7 @@ func (s *Shard) stopServing() {
 	s.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
 	s.view.Store(&View{ReplicaState: &genpinv1.ReplicaState{}})
 	s.erasure.collectedGeneration.Store(0)
+	s.erasure.watchlist.Store(&erasure.Watchlist{})
 	s.endLifetime()
 	s.environment.HandleChange()
 }
@@ -156,6 +162,7 @@ func (s *Shard) SetPhase(phase genpinv1.ReplicaPhase) {
 func (s *Shard) PublishCommit(batch *genpinv1.CommitBatch, mutationCount int) {
 	previous := s.GetView()
 	s.setView(previous.Lifetime, storekit.AdvanceState(previous.ReplicaState, batch))
+	s.GetWatchlist().ObserveBatch(batch)
 	s.appliedMutationCount.Add(uint64(mutationCount))
 	if s.restoreGeneration.Load() != 0 {
 		s.updateRestoreGeneration()

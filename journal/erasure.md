@@ -1,0 +1,63 @@
+# Erasure
+
+**Decision.** A host expands an erasure to plain deletes before it commits. Deleted values leave the files in rounds, each named by one
+replicated generation. `go doc ./internal/erasure` has the protocol.
+
+## Problem
+
+A deleted subscriber's values were in the logs 14 minutes later, and in an idle cluster for ever: a Raft log was trimmed only at a snapshot, which took 10,000 entries;
+the newest segment of each log and of the archive always stayed; and a checkpoint was written only if something had changed. Deleting an entity took one event
+for each row, and nobody knew the edges and keys that lead to it.
+
+## Finding an entity's rows
+
+| Option | Verdict |
+|---|---|
+| Each engine applies the erasure | Three implementations, and one for every adapter. A replay of the commit log would scan again |
+| Hide the rows at read time, and delete them later | Every read would pay, and the marker has the id |
+| An index by target | It doubles the graph for a rare event |
+| The command lists the rows, and appends deletes | Not atomic: an edge can arrive in between |
+| **The host expands it through `storekit.Backend`** | Chosen. It is written once, and PostgreSQL and the adapters needed no change |
+
+A graph shard must be scanned, and at first the log waited for that. Now the call has the hosts scan beforehand, and follow the commits for those ids. That is only
+a cache: a host without it scans as before. With 3.5 million graph rows in `genpin up`, on a shared machine, three runs each:
+
+| | The call, s | Longest time from an append to its read, ms |
+|---|---|---|
+| No erasure | | 43, 36, 31 |
+| The event alone | | 497, 515, 435 |
+| `Erase` | 2.7, 2.4, 2.7 | 34, 33, 37 |
+
+Both grow with the graph, and the `disk` engine reads its whole shard. That was not measured.
+
+Two counterexamples:
+
+- **A backfill brings the entity back.** The backfill rule protects only rows that have a tombstone, and an erasure has none for a row that is not there yet. The outbox's own backfill of reverse
+  edges would have done that too. A tombstone for the whole key cannot be read through `Lookup`, and a split would drop it. So digests of the erased ids are in the shard's control, which every checkpoint carries.
+- **An edge and its erasure in one generation** left the reverse edge, because the feed appends reverse mutations after all others. The audit's model found that, but only in the one scenario with reverse hops, which
+  I had not run before landing. Repeating the erasure among the reverse mutations does not work: an entry has no order across shards. The feed now reverses such a put as a delete.
+
+## Removing values from files
+
+| Option | Verdict |
+|---|---|
+| Each holder rewrites by the age of its files | An age does not survive a restart without a wall clock, so a node that restarts often would never erase, or always. The ages also add up along the chain of checkpoint, backup and archive |
+| Encrypt each entity with its own key, and delete that | It covers an erased entity, but no replaced value, and puts decryption on the read path |
+| Bound the existing intervals by the deadline | A cluster file with a long `checkpoint.interval` would be refused, and an idle cluster has no next checkpoint |
+| **Rounds of one generation** | Chosen. A holder compares its files with a number, so one that returns knows what to do at once |
+
+- **The clock** is the sum of the sequencer's monotonic time, recorded in a cut 32 times a deadline. It stands still while set 0 is down, so the age is then too low.
+- **An idle cluster has rounds too,** and so backups. Skipping them would need to know that nothing was deleted, and the boundaries are entries themselves.
+- **A boundary is a data entry.** A snapshot at any applied index was the first plan, but a log is trimmed only through a cut's offset, and in an idle partition the applied index is above that. Members take the snapshot
+  when they apply the boundary, so one that replays it later gets the same.
+- **Backups carry the generation in their name,** because the floor in their header says nothing of tombstones, whose keys are ids and phone numbers. They are removed only by ordinary retention.
+- **The disk engine keeps tombstones for incremental backups,** and those would wait for the engine. A round therefore lets it forget them, and its backups are full ones.
+- **The alert** is at 80% of the deadline. Without a fault the age reaches a half, plus a sixth for the ordinary backups, plus two ticks.
+
+`archive_retention` exists in no release. Once it does, it must stay below half the deadline less a round.
+
+## Limits
+
+- A value that was staged and never committed, or that a backfill has skipped, counts as deleted at the generation of its entry.
+- An index definition is replaced by age, so status does not cover it. Its age starts again with the controller.
+- Each round rewrites every checkpoint of the `memory` engine, and each segment of `disk` with a replaced value. Its effect on p99 was not measured.
