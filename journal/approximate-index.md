@@ -60,7 +60,7 @@ We expected a quarter less time on `minilm` and 45% on `mpnet`. The int8 rows th
 
 **Training** splits the sample recursively, and then compares each row only with the 64 neighbors of its centroid: 44 CPU s for 18,572 lists, against the prototype's 213 on a faster processor.
 
-**Filters** are evaluated on the exact index's segments, so labels and properties are held once. A table of each record's last two locations maps an entry to its bit.
+**Filters** were first evaluated on the exact index's segments, with a table of each record's last two locations that mapped an entry to its bit ([replaced](#filters-by-record)).
 Few matches are scored directly, and the caps of the best are looked up in their lists. Either plan gives up when the other would have ended.
 
 **The inner product** folds a row's norm, relative to the sample's 99.9th percentile, into the weights of its entries. An extra dimension was rejected, because it pads 384 to 448 even for unit vectors.
@@ -167,3 +167,61 @@ It had `halfvec` HNSW with `m` 24 and `ef_search` 64, at recall 0.954. No other 
 | PostgreSQL | 2,010; 1,892; 1,847 | 4.8; 9.6; 13.4 | 5.8–6.0 | 0.954 |
 
 That is 6.0 times at the highest step, and 4.0 times at the highest below which every step met 10 ms. The target of 5 is so not shown reliably.
+
+## The second design
+
+Times on the busy machine differed by 2× between runs, so options were compared by a **cost**: 80 ns for a scanned block, 60 for an int8 row and 22 for a block whose row numbers alone are read. Close ones
+alternated every 32 queries in one process.
+
+**Roofline.** One core of the Zen 3 reads a cache line of a long run in 5.3 to 6.2 ns, and a random one in 10 to 13, whatever the prefetch distance from 4 blocks on and whatever the hint (T0, T2, NTA).
+Four runs at a time take 3.7 to 5.3 ns a line. A query at the calibrated effort reads about 14,000 lines, so it cannot take much less than 70 µs, and the cluster's 30,000 a second read 27 GB/s.
+Queries of one batch share almost none of 18,572 lists, so batching was not built. The tables already had huge pages.
+
+### The cap of a list
+
+We dumped the 800 nearest lists and the entries of the true top 20 of each query, and fitted the cap by a random search. The figures are blocks of rows on `minilm` when 3% of the queries are below a recall of 0.85,
+averaged with those at a mean of 0.95 and 0.97.
+
+| Terms beside the list's score | Blocks |
+|---|--:|
+| The best list's score, as before; refitted | 607; 595 |
+| That, and quadratic terms | 583 |
+| That, and the list's size and share of first entries; or its members' mean cosine | 579; 537 |
+| That, and the list's similarity to the best list; or to the best 8 | 564; 534 |
+| That, the scores of the 4th and 16th lists, and the list's rank | 479 |
+| All of them | 414 |
+
+So the earlier attempt with the 16th list had failed only because it kept the slope of 1.25. With the routing counted, and both sets in the objective, the mean score of the nearest 16 lists and a slope of 2.75 gained as much as
+the rank, which a narrow filter could not look up cheaply. Statistics of each list added 3%, and were not built. A lower cap for a row's second to fourth entries gained nothing.
+
+The steep line alone needs twice the margin for a filter of 1 in 10,000, whose best rows are far from the query, and filters share one effort. So the cap is the higher of it and a shallow line.
+
+| Cost in µs on `minilm`, at an equal tail | No filter | 1 in 10 | 1 in 25 | 1 in 64 | 1 topic of 64 |
+|---|--:|--:|--:|--:|--:|
+| Effort that it needs; cost | 30; 82 (98 before) | 30; 154 | 29; 151 | 27; 191 | 30; 744 |
+
+The constants were fitted to the queries that are also measured, on `minilm` and `mpnet`. They are seven numbers, and three synthetic sets cost the same as before within a quarter. But on one with tight clusters
+of 32 dimensions, a filter of 1 in 10 needs 15 steps of effort more than no filter, where it needed 9. [The calibration](index-definitions.md#filters-that-are-not-known-yet) changed for that.
+
+No margin on the estimate of a centroid, a first round of 48 blocks and a slightly higher margin of an entry together saved 3%. The group's cap gained under 2% from the same terms.
+
+### Filters by record
+
+A filter of 4% made a search scan 2,700 blocks and test 4,400 entries, each with a cache miss in the table of locations. Now the live segment has a second copy of its postings and columns, numbered by record, so a filter's
+result is a bitmap of 125 KB that entries index directly. The few matches of the other segments are translated one by one. The table of locations (16 B a row) is gone.
+
+A round first reads only the row numbers of its blocks, one cache line of 14. If at most two a block match, it estimates those from their int8 rows, and scans only the blocks of the good ones for their caps. The ranking is unchanged by that.
+With the new cap, 1 in 25 fell from about 540 to 270 µs in runs at a similar load, and 1 in 64 from 880 µs to a cost of 200.
+
+- Go's nil check of `block.Rows` loads the block's first line, so the prefetch waited for memory and every block cost two lines. Avoiding it took 310 µs to 274.
+- A 1-bit code for each row, the earlier proposal, was rejected on paper: it would save 35 µs at 4%, for 64 B a row and a new kernel. It would about halve filters of 0.1 to 1% and those that follow a topic.
+
+### Small changes
+
+| Change | µs of a search at effort 30 |
+|---|---|
+| Scan 2; 4; 8 lists at a time | 117.5 → 115; 111; and 111 → 104 in another run |
+| Drop the candidates below the threshold before partitioning | 117.5 → 113.5 |
+| Non-temporal prefetches for the lists of rows; rounds of at most 128 blocks; batches of 20 candidates | No effect |
+
+A list is now runs of adjacent blocks, not a reference for each block. That was not measured by itself.

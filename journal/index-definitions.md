@@ -127,3 +127,11 @@ generation, fails the simulation's tests.
 Under the race detector, a test found another definition active a few seconds after the first. By reading: a definition was stamped
 with the published generation, but its sample has the hosts' newest rows. If publication lagged behind a load, every row then counted as
 new. It now takes the controller's applied generation if that is higher. With 20 copies of the test at once, 4 of 10 failed before the change and 0 of 10 after it.
+
+## Filters that are not known yet
+
+With the steeper cap, `test/recall` measured 0.941 for a filter of 1 in 10 before filters had been sampled: the cautious effort gave 0.93 there, where it had given 0.96. Unknown filters now get the effort at which
+unfiltered searches have a sixth of the permitted misses, not a third. Filters are also grouped by their selectivity, in steps of 3×, because 1 in 10 hid behind 1 in 2 of the same label. In ten runs after that, no filter
+was below 0.96.
+
+The first calibration with sampled searches took 11 s on one goroutine at a million rows, and until it ends a search costs twice as much. It now runs a batch for every four processors, and rests as much longer.

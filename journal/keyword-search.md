@@ -32,11 +32,24 @@ A query reads 60,000 postings whole, and drops candidates 100,000 times. Wrong g
 Given the final threshold in advance, it still reads 46,000. The bounds are the cost: a term's best posting in a segment is far above
 its usual one.
 
-Not built:
+Not built: leaving out the documents that have only common terms. It would be deterministic and far cheaper, but it is not BM25, and k matches would not give k hits.
 
-- Sorting a segment's rows by length, with bounds for each block. That is the next step.
-- Leaving out the documents that have only common terms. It would be deterministic and far cheaper, but it is not BM25, and k matches
-  would not give k hits.
+## Tighter bounds
+
+A frequent term's best posting is a repetition in a short text, worth 1.85 times a usual one. Sorting rows by length would need a cursor for each term and length, an estimated 1,600 binary searches a query.
+But a posting already has its row's length, so the threshold can be a table by length. That alone gains nothing, because a repetition is possible at every length. So a frequent term's repetitions,
+if a segment has fewer than 2,048, are a list of their own that is added like a rare term. What remains of the term is bounded by one occurrence at the row's length.
+
+Means in µs, with the old and the new binary at the same time where there are two figures. The load average was 50 to 95.
+
+| Step | Old | New |
+|---|--:|--:|
+| Repetitions apart, thresholds by length, sums in windows that need no clearing | 1,110 | 1,240 |
+| A table of shares instead of a division; bitmaps of 8 KB instead of counts of 64 KB for the probes; prefetched dictionaries | | 670–770 |
+| Counts read without a branch, and the best candidates offered first with their ids prefetched | | 570–610 |
+
+Wrong guess: that fewer candidates would be enough. They fell to 7,000, but a posting cost 6 ns and a probe 35, mostly in cache and TLB misses. A query now adds 90,000 postings at under 3 ns.
+At most 300 or 800 repetitions were 10 to 40% slower than 2,048. A share has 16 bits, which changes a term's points by at most one.
 
 ## A retracted document in a late index (K960)
 

@@ -104,3 +104,16 @@ So a batch spends a sixth of a read's median in the host, and the policy hardly 
 - **Stack growth** was 3 µs: each batch and part began on a new goroutine and copied its stack three times. `wait.Workers` reuses goroutines, and it has left the profile.
 - **Cold buffers.** Writing 20 hits and 20 messages took 3 µs, one cache miss after another. Prefetching them, and the summaries of the rows that passed, took those lines from 4.5 to about 3.5 µs.
 - Neither shows in the host's cores, whose runs differ by more. The index already has huge pages.
+
+## One queue for all cores
+
+**Problem.** With a million real vectors, searches queued for up to a second while 10 of 24 processors were idle. A pass was divided once, among the cores that were idle when it began. Under load none was,
+so a batch of up to 128 queries began on the one core that had just become idle, and stayed there. A gateway has only 512 reads in flight, which is a few such batches, so the other cores found no work.
+Longer batches made the gateway send still fewer and larger ones. The cause was found by reading; `TestWaitingCallGetsEveryCoreThatBecomesIdle` has the case.
+
+**Chosen.** Queries wait in one queue, and each busy core takes about 250 µs of them at a time, or an efficient batch. A caller runs passes until its own queries are taken. That replaces the merging of calls and
+the division of a pass into parts, and a slow filtered search now delays one other query instead of a part's worth. The queued parts that failed above divided *rows*, so each built its own top k.
+
+While every core is busy, a pass ends with a yield. The caller that it has woken is next on the same processor, and would otherwise send its response only when the queue is empty.
+
+Wrong guess: that the queue alone would end the overload on the shared machine. The runs there had a load average of 70 to 120, and a scheduler trace showed three runnable goroutines waiting for a CPU on average.
