@@ -95,6 +95,14 @@ groups:
         expr: max(genpin_outbox_erasure_age_seconds / genpin_outbox_erasure_deadline_seconds) > 0.8
         labels: {severity: critical}
         annotations: {summary: "Deleted values have been kept for {{ $value | humanizePercentage }} of erasure_deadline; `genpin status` names what holds them"}
+      - alert: GenpinCertificateExpiring
+        expr: genpin_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} is invalid or expires within 30 days; run `genpin certificates`"}
+      - alert: GenpinTokenFileInvalid
+        expr: genpin_token_file_invalid == 1
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} cannot use its token file: revoked tokens still work, and it could not restart"}
       - alert: GenpinAppendsRefused
         expr: genpin_outbox_refusing_appends == 1
         labels: {severity: critical}

@@ -168,6 +168,17 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Deleted values have been kept for 85% of erasure_deadline; `genpin status` names what holds them"}
       - {eval_time: 2m, alertname: GenpinErasureLate}
+  # The test's clock starts at 0, and 30 days are 2,592,000 s.
+  - interval: 1m
+    input_series:
+      - {series: 'genpin_certificate_expiry_timestamp_seconds{instance="gateway-0"}', values: 2592030x1}
+    alert_rule_test:
+      - {eval_time: 0m, alertname: GenpinCertificateExpiring}
+      - eval_time: 1m
+        alertname: GenpinCertificateExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: gateway-0}
+            exp_annotations: {summary: "The certificate of gateway-0 is invalid or expires within 30 days; run `genpin certificates`"}
   # The gateway of a site that is cut off has no say.
   - interval: 1m
     input_series:

@@ -104,7 +104,8 @@ func (h *httpReadHandler) decodeRead(request *http.Request, buffers *httpBuffers
 	if err != nil {
 		return nil, err
 	}
-	r := h.service.decodeRequest(buffers.encoded, h.service.clock.getTime(), timeout)
+	grant := h.service.authorizer.FindGrant(request.Header.Get("Authorization"))
+	r := h.service.decodeRequest(buffers.encoded, grant, h.service.clock.getTime(), timeout)
 	r.IsJSON = true
 	r.Traceparent = request.Header.Get("Traceparent")
 	return r, nil

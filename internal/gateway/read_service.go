@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -30,6 +31,7 @@ type readService struct {
 	genpinv1.UnimplementedReadServiceServer
 	config       *cluster.Config
 	getEndpoints func() *genpinv1.Endpoints
+	authorizer   *security.Authorizer
 	clock        clock
 	loops        *loopPool
 	gate         *receiveGate
@@ -86,14 +88,15 @@ func (s *readService) getUnaryCaller(ctx context.Context) *caller {
 
 // decodeRead returns the read of a unary call. It does not retain request.
 func (s *readService) decodeRead(ctx context.Context, request []byte) *read.Read {
-	r := s.decodeRequest(request, s.clock.getTime(), getReadTimeout(ctx))
+	r := s.decodeRequest(request, s.authorizer.FindCallGrant(ctx), s.clock.getTime(), getReadTimeout(ctx))
 	r.Traceparent = getTraceparent(ctx)
 	return r
 }
 
-// decodeRequest is read.Factory.Decode under the lock for large work.
-func (s *readService) decodeRequest(request []byte, now, timeout time.Duration) (r *read.Read) {
+// decodeRequest is read.Factory.Decode under the lock for large work, and the check of the caller's grant.
+func (s *readService) decodeRequest(request []byte, grant *security.Grant, now, timeout time.Duration) (r *read.Read) {
 	s.largeWork.runWork(len(request), func() { r = s.factory.Decode(request, now, timeout) })
+	r.CheckGrant(grant)
 	return r
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
@@ -41,6 +42,7 @@ type readStream struct {
 	// sender is nil unless this is a direct stream.
 	sender direct.Sender
 	caller *caller
+	grant  *security.Grant
 	// unansweredCount reads have been submitted and not encoded.
 	unansweredCount atomic.Int64
 	hasEnded        atomic.Bool
@@ -71,6 +73,7 @@ type readStream struct {
 func (s *readService) serveReadStream(_ any, stream grpc.ServerStream) error {
 	node.PrefaultHeap()
 	r := &readStream{service: s, stream: stream, hasResults: make(chan struct{}, 1)}
+	r.grant = s.authorizer.FindCallGrant(stream.Context())
 	r.sender, _ = stream.(direct.Sender)
 	r.caller = newCaller(r, direct.GetConnection(stream.Context()), s.unsent)
 	err := r.serveRequests()
@@ -221,7 +224,7 @@ func (r *readStream) decodeDelayedRequest(body []byte, now, timeout, delay time.
 		dropped.Err = loop.ErrLate
 		return dropped
 	}
-	decoded := r.service.decodeRequest(body, now, timeout-delay)
+	decoded := r.service.decodeRequest(body, r.grant, now, timeout-delay)
 	decoded.IsLate = isLate
 	return decoded
 }

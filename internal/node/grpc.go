@@ -142,7 +142,7 @@ func (n *Node) checkClusterID(clusterID string) error {
 }
 
 func (n *Node) authorizeCall(ctx context.Context, scope security.Scope, headers metadata.MD) error {
-	if n.authorizer == nil {
+	if n.Authorizer == nil {
 		return nil
 	}
 	var connectionState *tls.ConnectionState
@@ -151,7 +151,7 @@ func (n *Node) authorizeCall(ctx context.Context, scope security.Scope, headers 
 			connectionState = &tlsInfo.State
 		}
 	}
-	return n.authorizer.Authorize(scope, connectionState, getHeader(headers, "authorization"))
+	return n.Authorizer.Authorize(scope, connectionState, getHeader(headers, "authorization"))
 }
 
 // getMethodScope returns what a gRPC method requires. A service that is not listed is internal.

@@ -140,8 +140,8 @@ func (n *Node) newHTTPHandler() http.Handler {
 			n.WriteHTTPError(writer, request, err)
 			return
 		}
-		if n.authorizer != nil {
-			if err := n.authorizer.Authorize(getRouteScope(request), request.TLS, request.Header.Get("Authorization")); err != nil {
+		if n.Authorizer != nil {
+			if err := n.Authorizer.Authorize(getRouteScope(request), request.TLS, request.Header.Get("Authorization")); err != nil {
 				n.WriteHTTPError(writer, request, err)
 				return
 			}
@@ -173,12 +173,12 @@ func getRouteScope(request *http.Request) security.Scope {
 	switch route {
 	case "GET /", "GET /healthz", "GET /metrics":
 		return security.ScopeNone
-	case "GET /v1/schema", "GET /v1/endpoints":
+	case "GET /v1/schema", "GET /v1/endpoints", "GET /v1/snapshots":
 		return security.ScopeAny
 	case "POST /v1/context":
 		return security.ScopeRead
 	case "POST /v1/append", "GET /v1/streams", "POST /v1/streams/open", "POST /v1/streams/delete", "POST /v1/source-marker",
-		"POST /v1/backfills/begin", "POST /v1/backfills/stage", "POST /v1/backfills/end":
+		"POST /v1/erase", "POST /v1/backfills/begin", "POST /v1/backfills/stage", "POST /v1/backfills/end":
 		return security.ScopeAppend
 	}
 	return security.ScopeAdmin

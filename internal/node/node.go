@@ -92,8 +92,8 @@ type Node struct {
 	Faults            *fault.Injector
 	UnsafeSkipMembers []string
 
-	// authorizer is nil without TLS.
-	authorizer     *security.Authorizer
+	// Authorizer is nil without TLS.
+	Authorizer     *security.Authorizer
 	credentials    *security.Credentials
 	health         *health.Server
 	formatGuard    formatGuard
@@ -205,15 +205,20 @@ func (n *Node) loadSecurity() (err error) {
 	if n.credentials, err = security.LoadNodeCredentials(n.Config.Security.TLSDirectory, n.Name, n.Faults.GetWallTime); err != nil {
 		return err
 	}
-	// Only gateways and outbox nodes have public services, so only they need the clients' secrets.
+	n.credentials.RegisterExpiry(n.Metrics)
 	var tokens []security.Token
-	if n.Spec.Role == cluster.RoleGateway || n.Spec.Role == cluster.RoleOutbox {
+	if n.needsTokens() {
 		if tokens, err = security.LoadTokens(n.Config.Security.TokenFile); err != nil {
 			return err
 		}
 	}
-	n.authorizer = security.NewAuthorizer(tokens)
+	n.Authorizer = security.NewAuthorizer(tokens, n.Metrics)
 	return nil
+}
+
+// needsTokens is true only for a node with public services, so that no other has the clients' secrets.
+func (n *Node) needsTokens() bool {
+	return n.credentials != nil && (n.Spec.Role == cluster.RoleGateway || n.Spec.Role == cluster.RoleOutbox)
 }
 
 // SetImpairment makes /healthz fail with cause, unless that is nil. gRPC health checks still pass, because

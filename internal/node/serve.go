@@ -44,6 +44,9 @@ func (n *Node) Serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { n.maintainViews(ctx); return nil })
 	group.Go(func() error { n.Sites.run(ctx); return nil })
+	if n.needsTokens() {
+		group.Go(func() error { n.Authorizer.FollowFile(ctx, n.Config.Security.TokenFile, n.Logger); return nil })
+	}
 	group.Go(func() error { return n.GRPC.Serve(n.Faults.WrapListener(grpcListener)) })
 	group.Go(func() error {
 		if n.credentials == nil {

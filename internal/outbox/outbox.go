@@ -140,7 +140,8 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	archiver := newArchiver(env, groups, health.feed, setArchive)
 
 	registerGauges(n.Metrics, groups, health.feed, admission, setArchive)
-	n.GRPC.RegisterService(ingest.NewServiceDescription(), appends)
+	guardedAppends := grantChecker{server: appends, authorizer: n.Authorizer, cuts: groups.cuts}
+	n.GRPC.RegisterService(ingest.NewServiceDescription(), guardedAppends)
 	n.RegisterEndpoints()
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
 	control := &controlService{
@@ -155,7 +156,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		node: env.node, tailCutCount: env.options.tailCutCount,
 		groups: groups, feed: health.feed,
 	})
-	if err := genpinv1.RegisterAppendServiceHandlerServer(env.ctx, n.JSON, appends); err != nil {
+	if err := genpinv1.RegisterAppendServiceHandlerServer(env.ctx, n.JSON, guardedAppends); err != nil {
 		return nil, err
 	}
 	tasks := []func(context.Context) error{

@@ -31,6 +31,14 @@ func AppendEdgePrefix(destination []byte, edgeType string) []byte {
 	return append(append(destination, edgeType...), 0)
 }
 
+// GetEventGroup returns the feature group that event writes, or "" if it is of another kind.
+func GetEventGroup(event *genpinv1.Event) string {
+	if mark := event.GetMarkInvalid(); mark.GetStore() == genpinv1.Store_STORE_FEATURE {
+		return mark.Item.GetGroup()
+	}
+	return cmp.Or(event.GetPutFeatures().GetGroup(), event.GetDeleteFeatures().GetGroup())
+}
+
 // Convert returns the store and the mutation of event. The mutation is valid until the next call.
 // The store of an erase_entity is unspecified, because it changes all.
 // An error's field is relative to the event; prefix it with WithFieldPrefix.

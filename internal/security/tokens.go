@@ -1,15 +1,13 @@
 package security
 
 import (
-	"crypto/sha256"
-	"crypto/tls"
+	"cmp"
 	"fmt"
 	"os"
 	"regexp"
 	"slices"
 	"strings"
 
-	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/yamlfile"
 )
 
@@ -45,7 +43,17 @@ type Token struct {
 	Name   string  `yaml:"name"`
 	Secret string  `yaml:"token"`
 	Scopes []Scope `yaml:"scopes,flow"`
+	// Streams, unless empty, are the only streams and backfills that the token may use. A final "*" matches any text.
+	Streams []string `yaml:"streams,flow,omitempty"`
+	// FeatureGroups, unless empty, are all that the token may write, and the only features that it may read.
+	FeatureGroups []string `yaml:"feature_groups,flow,omitempty"`
+	// The rates apply to each node. 0 is no limit.
+	ReadsPerSecond  uint32 `yaml:"reads_per_second,omitempty"`
+	EventsPerSecond uint32 `yaml:"events_per_second,omitempty"`
 }
+
+// limitKeys are those of Token's limits.
+var limitKeys = []string{"streams", "feature_groups", "reads_per_second", "events_per_second"}
 
 // LoadTokens reads a token file.
 func LoadTokens(path string) ([]Token, error) {
@@ -53,16 +61,32 @@ func LoadTokens(path string) ([]Token, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read token file: %w", err)
 	}
+	return parseTokens(path, content)
+}
+
+func parseTokens(path string, content []byte) ([]Token, error) {
 	var tokens []Token
-	if err := yamlfile.Decode("token file", "", content, &tokens); err != nil {
+	var entries []map[string]any
+	if err := cmp.Or(yamlfile.Decode("token file", "", content, &tokens), yamlfile.Decode("token file", "", content, &entries)); err != nil {
 		// The decoder's message may quote a secret, so only its line number is kept.
 		location := path
 		if match := lineNumberPattern.FindStringSubmatch(err.Error()); match != nil {
 			location += " line " + match[1]
 		}
-		return nil, fmt.Errorf("%s: expected a YAML list of entries with the keys name, token and scopes", location)
+		return nil, fmt.Errorf("%s: expected a YAML list of entries with the keys name, token and scopes, and optionally %s",
+			location, strings.Join(limitKeys, ", "))
+	}
+	if len(tokens) != len(entries) {
+		return nil, fmt.Errorf("%s has an empty entry", path)
 	}
 	for index, token := range tokens {
+		// The decoder takes an empty limit for an absent one, which would permit everything.
+		limitValues := []int{len(token.Streams), len(token.FeatureGroups), int(token.ReadsPerSecond), int(token.EventsPerSecond)}
+		for position, key := range limitKeys {
+			if _, isPresent := entries[index][key]; isPresent && limitValues[position] == 0 {
+				return nil, fmt.Errorf("%s: %s of token %q is empty or 0; give it a value, or remove it for no limit", path, key, token.Name)
+			}
+		}
 		if len(token.Secret) < minSecretLength {
 			return nil, fmt.Errorf("%s: token %q must have at least %d characters", path, token.Name, minSecretLength)
 		}
@@ -74,41 +98,4 @@ func LoadTokens(path string) ([]Token, error) {
 		}
 	}
 	return tokens, nil
-}
-
-// Authorizer checks callers against a fixed set of tokens.
-type Authorizer struct {
-	// scopes is keyed by the hash of a secret, so that the time of a lookup reveals nothing about secrets.
-	scopes map[[sha256.Size]byte][]Scope
-}
-
-// NewAuthorizer returns an Authorizer that accepts tokens.
-func NewAuthorizer(tokens []Token) *Authorizer {
-	authorizer := &Authorizer{scopes: map[[sha256.Size]byte][]Scope{}}
-	for _, token := range tokens {
-		authorizer.scopes[sha256.Sum256([]byte(token.Secret))] = token.Scopes
-	}
-	return authorizer
-}
-
-// Authorize returns a gRPC status error unless the connection or the Authorization header satisfies required.
-func (a *Authorizer) Authorize(required Scope, connection *tls.ConnectionState, authorization string) error {
-	if required == ScopeNone || connection != nil && len(connection.VerifiedChains) > 0 {
-		return nil
-	}
-	if required == ScopeInternal {
-		return apierror.New(apierror.PermissionDenied, "this service is internal and requires a client certificate of the cluster")
-	}
-	scheme, secret, _ := strings.Cut(authorization, " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return apierror.New(apierror.Unauthenticated, "the header \"authorization: Bearer <token>\" is required")
-	}
-	scopes, isKnown := a.scopes[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
-	if !isKnown {
-		return apierror.New(apierror.Unauthenticated, "the bearer token is not accepted by this node")
-	}
-	if required != ScopeAny && !slices.Contains(scopes, required) {
-		return apierror.New(apierror.PermissionDenied, "the bearer token has scopes %v, but the call requires %s", scopes, required)
-	}
-	return nil
 }

@@ -13,7 +13,11 @@ import (
 func TestBadTokenFileIsRefusedWithoutRevealingSecrets(t *testing.T) {
 	const secret = "s3cret-s3cret-s3cret-s3cret"
 	for content, expected := range map[string]string{
-		"":          "expected a YAML list",
+		"": "expected a YAML list",
+		"- {name: a, token: SECRET, scopes: [read], streams: }":           `streams of token "a" is empty`,
+		"- {name: a, token: SECRET, scopes: [read], feature_groups: []}":  `feature_groups of token "a" is empty`,
+		"- {name: a, token: SECRET, scopes: [read], reads_per_second: 0}": `reads_per_second of token "a" is empty or 0`,
+		"- {name: a, token: SECRET, scopes: [read], stream: [a]}":         "line 1: expected a YAML list",
 		"- SECRET":  "line 1: expected a YAML list",
 		"- SECRET:": "line 1: expected a YAML list",
 		"[]\n---\n- {name: a, token: SECRET, scopes: [read]}":                                     "expected a YAML list",

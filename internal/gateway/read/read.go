@@ -17,6 +17,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/token"
 	"github.com/bilmora/genpin/internal/wire"
 )
@@ -142,6 +143,13 @@ func (f *Factory) Decode(encoded []byte, now, timeout time.Duration) *Read {
 		r.Err = r.checkRequest()
 	}
 	return r
+}
+
+// CheckGrant sets Err unless grant permits the decoded read.
+func (r *Read) CheckGrant(grant *security.Grant) {
+	if r.Err == nil {
+		r.Err = grant.AdmitRead(r.hasFeatures, r.featureQuery.Groups)
+	}
 }
 
 // GetRetainedBytes estimates the memory that the read holds.

@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/schema"
 )
 
 // ChunkOrderTimeout is how long a chunk waits for its predecessors, which may be in concurrent calls.
@@ -94,7 +95,7 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 // checkReplacedGroup refuses a chunk with an event that is not of group.
 func checkReplacedGroup(chunk *genpinv1.BackfillChunk, group string) error {
 	for index, event := range chunk.Events {
-		found := cmp.Or(event.GetPutFeatures().GetGroup(), event.GetDeleteFeatures().GetGroup(), event.GetMarkInvalid().GetItem().GetGroup())
+		found := schema.GetEventGroup(event)
 		if found != group {
 			return apierror.NewInvalidField(fmt.Sprintf("events[%d]", index), found, "expected an event of the replaced group %q", group)
 		}

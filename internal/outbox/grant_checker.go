@@ -1,0 +1,185 @@
+package outbox
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/outbox/cutlog"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
+	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/security"
+)
+
+// grantChecker is AppendService within the limits of the caller's token. The node that a client calls checks them, and
+// a forwarded call has no token. A method that it lacks is unimplemented, so none can be added without its check.
+type grantChecker struct {
+	genpinv1.UnimplementedAppendServiceServer
+	server     genpinv1.AppendServiceServer
+	authorizer *security.Authorizer
+	cuts       cutlog.Log
+}
+
+func callIfAdmitted[Request, Response any](
+	ctx context.Context, c grantChecker, write security.Write, method func(context.Context, Request) (*Response, error), request Request,
+) (*Response, error) {
+	if err := c.authorizer.FindCallGrant(ctx).AdmitWrite(ctx, write); err != nil {
+		return nil, err
+	}
+	return method(ctx, request)
+}
+
+// hasOtherData is Write.HasOnlyGroups for a call that no token with feature_groups may make.
+func hasOtherData([]string) bool { return false }
+
+func areEventsInGroups(events []*genpinv1.Event, groups []string) bool {
+	return !slices.ContainsFunc(events, func(event *genpinv1.Event) bool { return !slices.Contains(groups, schema.GetEventGroup(event)) })
+}
+
+func describeAppend(request *genpinv1.AppendRequest) security.Write {
+	write := security.Write{Stream: request.Stream, EventCount: len(request.Part.GetEvents())}
+	for _, transaction := range request.Transactions {
+		write.EventCount += len(transaction.GetEvents())
+	}
+	write.HasOnlyGroups = func(groups []string) bool {
+		isOutside := func(transaction *genpinv1.Transaction) bool {
+			return !areEventsInGroups(transaction.GetEvents(), groups)
+		}
+		return areEventsInGroups(request.Part.GetEvents(), groups) && !slices.ContainsFunc(request.Transactions, isOutside)
+	}
+	return write
+}
+
+// Append implements AppendService.
+func (c grantChecker) Append(ctx context.Context, request *genpinv1.AppendRequest) (*genpinv1.AppendResponse, error) {
+	return callIfAdmitted(ctx, c, describeAppend(request), c.server.Append, request)
+}
+
+type appendCall = grpc.BidiStreamingServer[genpinv1.AppendRequest, genpinv1.AppendResponse]
+
+type checkedAppendCall struct {
+	appendCall
+	grant *security.Grant
+}
+
+func (c checkedAppendCall) Recv() (*genpinv1.AppendRequest, error) {
+	request, err := c.appendCall.Recv()
+	if err != nil {
+		return nil, err
+	}
+	return request, c.grant.AdmitWrite(c.Context(), describeAppend(request))
+}
+
+// StreamAppends implements AppendService.
+func (c grantChecker) StreamAppends(call appendCall) error {
+	return c.server.StreamAppends(checkedAppendCall{call, c.authorizer.FindCallGrant(call.Context())})
+}
+
+// Erase implements AppendService.
+func (c grantChecker) Erase(ctx context.Context, request *genpinv1.EraseRequest) (*genpinv1.AppendResponse, error) {
+	return callIfAdmitted(ctx, c, security.Write{HasOnlyGroups: hasOtherData, EventCount: len(request.EntityIds)}, c.server.Erase, request)
+}
+
+// OpenStream implements AppendService. A followed stream can fail the reads of its write set, so that must be the token's.
+func (c grantChecker) OpenStream(ctx context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
+	write := security.Write{Stream: request.Stream, HasOnlyGroups: func(groups []string) bool {
+		declared := request.WriteSet
+		if declared == nil {
+			return !request.FollowsSource
+		}
+		isOutside := func(group string) bool { return !slices.Contains(groups, group) }
+		onlyGroups := &genpinv1.WriteSet{FeatureGroups: declared.FeatureGroups}
+		return declared.SizeVT() == onlyGroups.SizeVT() && !slices.ContainsFunc(declared.FeatureGroups, isOutside)
+	}}
+	return callIfAdmitted(ctx, c, write, c.server.OpenStream, request)
+}
+
+// GetStream implements AppendService.
+func (c grantChecker) GetStream(ctx context.Context, request *genpinv1.GetStreamRequest) (*genpinv1.StreamState, error) {
+	return callIfAdmitted(ctx, c, security.Write{Stream: request.Stream}, c.server.GetStream, request)
+}
+
+// DeleteStream implements AppendService.
+func (c grantChecker) DeleteStream(ctx context.Context, request *genpinv1.DeleteStreamRequest) (*genpinv1.DeleteStreamResponse, error) {
+	return callIfAdmitted(ctx, c, security.Write{Stream: request.Stream}, c.server.DeleteStream, request)
+}
+
+// CreateSourceMarker implements AppendService.
+func (c grantChecker) CreateSourceMarker(
+	ctx context.Context, request *genpinv1.CreateSourceMarkerRequest,
+) (*genpinv1.CreateSourceMarkerResponse, error) {
+	return c.server.CreateSourceMarker(ctx, request)
+}
+
+// GetSchema implements AppendService.
+func (c grantChecker) GetSchema(ctx context.Context, request *genpinv1.GetSchemaRequest) (*genpinv1.Schema, error) {
+	return c.server.GetSchema(ctx, request)
+}
+
+// ListItems implements AppendService.
+func (c grantChecker) ListItems(request *genpinv1.ListItemsRequest, call grpc.ServerStreamingServer[genpinv1.ListItemsResponse]) error {
+	write := security.Write{IsOutsideStreams: true, HasOnlyGroups: hasOtherData}
+	if err := c.authorizer.FindCallGrant(call.Context()).AdmitWrite(call.Context(), write); err != nil {
+		return err
+	}
+	return c.server.ListItems(request, call)
+}
+
+// ExportShard implements AppendService. It is administration, to which no limit applies.
+func (c grantChecker) ExportShard(request *genpinv1.ExportShardRequest, call grpc.ServerStreamingServer[genpinv1.ExportShardResponse]) error {
+	return c.server.ExportShard(request, call)
+}
+
+func describeBackfill(store genpinv1.Store, name, replacedGroup string, events []*genpinv1.Event) security.Write {
+	return security.Write{Stream: name, EventCount: len(events), HasOnlyGroups: func(groups []string) bool {
+		isReplacementPermitted := replacedGroup == "" || slices.Contains(groups, replacedGroup)
+		return store == genpinv1.Store_STORE_FEATURE && isReplacementPermitted && areEventsInGroups(events, groups)
+	}}
+}
+
+// BeginBackfill implements AppendService.
+func (c grantChecker) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackfillRequest) (*genpinv1.BackfillState, error) {
+	return callIfAdmitted(ctx, c, describeBackfill(request.Store, request.Name, request.ReplacedGroup, nil), c.server.BeginBackfill, request)
+}
+
+// admitBackfillCall checks a call that names its backfill by beginGeneration. One that is not the store's latest has
+// ended, and the call can only get its final state.
+func (c grantChecker) admitBackfillCall(ctx context.Context, store genpinv1.Store, beginGeneration uint64, events []*genpinv1.Event) (err error) {
+	grant := c.authorizer.FindCallGrant(ctx)
+	if grant == nil {
+		return nil
+	}
+	head := c.cuts.GetHead()
+	if head.GetGeneration() < beginGeneration {
+		if head, err = c.cuts.SyncHead(ctx); err != nil {
+			return err
+		}
+	}
+	if head.GetGeneration() < beginGeneration {
+		return apierror.NewInvalidField("begin_generation", beginGeneration, "the newest generation is %d", head.GetGeneration())
+	}
+	backfill := sequencer.FindBackfill(c.cuts.GetHeadCut(), store)
+	if backfill.GetBeginGeneration() != beginGeneration {
+		return grant.AdmitWrite(ctx, security.Write{IsOutsideStreams: true})
+	}
+	return grant.AdmitWrite(ctx, describeBackfill(store, backfill.GetName(), backfill.GetReplacedGroup(), events))
+}
+
+// StageBackfillChunk implements AppendService.
+func (c grantChecker) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
+	if err := c.admitBackfillCall(ctx, chunk.Store, chunk.BeginGeneration, chunk.Events); err != nil {
+		return nil, err
+	}
+	return c.server.StageBackfillChunk(ctx, chunk)
+}
+
+// EndBackfill implements AppendService.
+func (c grantChecker) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest) (*genpinv1.BackfillState, error) {
+	if err := c.admitBackfillCall(ctx, request.Store, request.BeginGeneration, nil); err != nil {
+		return nil, err
+	}
+	return c.server.EndBackfill(ctx, request)
+}
