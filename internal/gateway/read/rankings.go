@@ -72,11 +72,16 @@ func compareCandidates(a, b rankedDocument) int {
 // combineRankings replaces the hits of the rankings by the answer's, given the own documents of each.
 func (r *Read) combineRankings(own [rankingCount][]rankedDocument) {
 	d := &r.documents
+	if !r.isHybrid() && len(own[vectorRanking])+len(own[keywordRanking]) == 0 {
+		return
+	}
 	selectBest := func(candidates []rankedDocument) []rankedDocument {
 		slices.SortFunc(candidates, compareCandidates)
 		return candidates[:min(len(candidates), int(r.documentQuery.K))]
 	}
 	rankings := own
+	rankings[vectorRanking] = slices.Grow(rankings[vectorRanking], d.vectorHitCount)
+	rankings[keywordRanking] = slices.Grow(rankings[keywordRanking], len(d.entries)-d.vectorHitCount)
 	for index, entry := range d.entries {
 		ranking := vectorRanking
 		if index >= d.vectorHitCount {
