@@ -7,7 +7,6 @@ package blockio
 import (
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,16 +19,6 @@ const (
 	// maxPreadCount bounds the concurrent pread calls of one ReadAll.
 	maxPreadCount = 16
 )
-
-// AlignUp returns the least multiple of Alignment that is not below length.
-func AlignUp(length int) int { return (length + Alignment - 1) &^ (Alignment - 1) }
-
-// AllocateBuffer returns an aligned buffer of length bytes.
-func AllocateBuffer(length int) []byte {
-	buffer := make([]byte, length+Alignment)
-	start := int(-uintptr(unsafe.Pointer(unsafe.SliceData(buffer))) & (Alignment - 1))
-	return buffer[start : start+length : start+length]
-}
 
 // Request is the read of a whole aligned Buffer from an aligned Offset.
 type Request struct {

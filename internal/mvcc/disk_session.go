@@ -68,11 +68,10 @@ type DiskSession struct {
 	roots        []blockRead
 	pending      []blockRead
 	pendingBytes int
-	// loaded has the payloads that were read since the last Reset, by cache key. They lie in buffers of loadedBytes.
-	loaded      map[uint64][]byte
-	loadedBytes int
-	// buffer is aligned. Its length is what the loaded blocks use of it.
-	buffer   []byte
+	// loaded has the payloads that were read since the last Reset, by cache key. They are copied to payloads, because
+	// most are far smaller than a read, and a host under load has many sessions.
+	loaded   map[uint64][]byte
+	payloads []byte
 	requests []blockio.Request
 	readers  []sessionReader
 
@@ -116,14 +115,13 @@ func (s *DiskSession) clearPending() {
 }
 
 func (s *DiskSession) forgetLoaded() {
-	if s.loadedBytes == 0 {
+	if len(s.payloads) == 0 {
 		return
 	}
 	clear(s.loaded)
-	s.loadedBytes = 0
-	s.buffer = s.buffer[:0]
-	if cap(s.buffer) > maxLoadedBytes {
-		s.buffer = nil
+	s.payloads = s.payloads[:0]
+	if cap(s.payloads) > maxLoadedBytes {
+		s.payloads = nil
 	}
 }
 
@@ -206,7 +204,7 @@ func (s *DiskSession) loadPending() (err error) {
 	if len(s.pending) == 0 {
 		return nil
 	}
-	if s.loadedBytes > maxLoadedBytes {
+	if len(s.payloads) > maxLoadedBytes {
 		s.forgetLoaded()
 	}
 	if s.loaded == nil {
@@ -220,6 +218,9 @@ func (s *DiskSession) loadPending() (err error) {
 		read := &s.pending[index]
 		err = cmp.Or(s.acceptBlock(read, &s.requests[read.requestIndex]), err)
 		read.segment.release()
+	}
+	for index := range s.requests {
+		blockio.ReleaseBuffer(s.requests[index].Buffer)
 	}
 	clear(s.requests)
 	return err
@@ -242,18 +243,9 @@ func (s *DiskSession) planRequests() {
 			read.requestIndex = len(s.requests)
 			reads = reads[1:]
 		}
-		s.requests = append(s.requests, blockio.Request{File: source.file, Offset: int64(start), Buffer: s.allocate(end - start)})
+		buffer := blockio.AcquireBuffer(end - start)
+		s.requests = append(s.requests, blockio.Request{File: source.file, Offset: int64(start), Buffer: buffer})
 	}
-}
-
-// allocate returns aligned memory that is valid until forgetLoaded.
-func (s *DiskSession) allocate(length int) []byte {
-	if len(s.buffer)+length > cap(s.buffer) {
-		s.buffer = blockio.AllocateBuffer(max(length, min(2*cap(s.buffer), maxPendingBytes)))[:0]
-	}
-	s.buffer = s.buffer[:len(s.buffer)+length]
-	s.loadedBytes += length
-	return s.buffer[len(s.buffer)-length:]
 }
 
 // acceptBlock verifies and keeps the block that request has read.
@@ -268,7 +260,8 @@ func (s *DiskSession) acceptBlock(read *blockRead, request *blockio.Request) err
 	if payload == nil {
 		return e.recordDamage(read.segment.number, fmt.Sprintf("checksum mismatch at offset %d", read.offset))
 	}
-	s.loaded[read.getCacheKey()] = payload
+	s.payloads = append(s.payloads, payload...)
+	s.loaded[read.getCacheKey()] = s.payloads[len(s.payloads)-len(payload):]
 	switch s.purpose {
 	case ReadForQuery:
 		e.pool.cache.Add(read.getCacheKey(), payload, 0)
