@@ -1,30 +1,21 @@
 // Package hashtable maps uint64 to uint64 outside the Go heap, in 19 to 24 bytes an entry while it grows.
 //
 // One goroutine at a time, the writer, may change a Table, while any number read it. The table is divided into stripes,
-// each with linear probing and its own lock. The writer resizes a stripe without that lock, so no read waits for it.
+// each with linear probing and its own lock. The writer moves a stripe to a new size without that lock, so no read waits for it.
 package hashtable
 
 import (
-	"fmt"
 	"math/bits"
 	"sync"
 	"sync/atomic"
 
 	"github.com/bilmora/genpin/internal/arena"
-	"github.com/bilmora/genpin/internal/offheap"
 )
 
 const (
 	stripeBits  = 6
 	stripeCount = 1 << stripeBits
 	slotBytes   = 16
-	minSlots    = 8
-	// A stripe is resized to resizedLoadPercent once its load leaves [minLoadPercent, maxLoadPercent].
-	minLoadPercent     = 25
-	resizedLoadPercent = 68
-	maxLoadPercent     = 85
-	// maxHeapSlots keeps small stripes on the Go heap, where they need no mapping of their own.
-	maxHeapSlots = 1024
 	// multiplier is 2^64 divided by the golden ratio.
 	multiplier = 0x9e3779b97f4a7c15
 )
@@ -34,6 +25,7 @@ type Table struct {
 	stripes        [stripeCount]stripe
 	entryCount     atomic.Int64
 	allocatedBytes atomic.Int64
+	regions
 }
 
 // slot is unused if its key is 0. Its value is accessed atomically, because Visit lets a reader change it.
@@ -45,12 +37,13 @@ type slot struct {
 type stripe struct {
 	mutex sync.RWMutex
 	// slots is empty or has an unused slot.
-	slots  []slot
-	count  int
-	memory offheap.Arena
+	slots []slot
+	count int
 }
 
-func (t *Table) getStripe(key uint64) *stripe { return &t.stripes[key*multiplier>>(64-stripeBits)] }
+func getStripeIndex(key uint64) int { return int(key * multiplier >> (64 - stripeBits)) }
+
+func (t *Table) getStripe(key uint64) *stripe { return &t.stripes[getStripeIndex(key)] }
 
 // getHome returns the index at which the search for key begins.
 func getHome(key uint64, slotCount int) int {
@@ -136,10 +129,8 @@ func (t *Table) Sample(position uint64) (key uint64, value *atomic.Uint64) {
 
 // Set adds or replaces an entry. It belongs to the writer.
 func (t *Table) Set(key, value uint64) {
+	t.makeRoom(getStripeIndex(key))
 	s := t.getStripe(key)
-	if (s.count+1)*100 > len(s.slots)*maxLoadPercent {
-		t.resize(s, s.count+1)
-	}
 	found := &s.slots[findSlot(s.slots, key)]
 	isNew := found.key == 0
 	s.mutex.Lock()
@@ -150,6 +141,7 @@ func (t *Table) Set(key, value uint64) {
 		s.count++
 		t.entryCount.Add(1)
 	}
+	t.advanceResize()
 }
 
 // Delete removes the entry of key, and returns its value or 0. It belongs to the writer.
@@ -168,9 +160,8 @@ func (t *Table) Delete(key uint64) (value uint64) {
 	s.mutex.Unlock()
 	s.count--
 	t.entryCount.Add(-1)
-	if len(s.slots) > maxHeapSlots && s.count*100 < len(s.slots)*minLoadPercent {
-		t.resize(s, s.count)
-	}
+	t.shrinkIfSparse()
+	t.advanceResize()
 	return value
 }
 
@@ -192,54 +183,6 @@ func removeSlot(slots []slot, gap int) {
 		}
 	}
 	slots[gap].key = 0
-}
-
-// Reserve makes room for about entryCount entries. It belongs to the writer.
-func (t *Table) Reserve(entryCount int) {
-	for index := range t.stripes {
-		if s := &t.stripes[index]; s.count < entryCount/stripeCount {
-			t.resize(s, entryCount/stripeCount)
-		}
-	}
-}
-
-// resize panics, like the Go runtime, if the operating system refuses more memory.
-func (t *Table) resize(s *stripe, entryCount int) {
-	slotCount := max(entryCount*100/resizedLoadPercent+1, minSlots)
-	memory := offheap.Arena{IsExact: true}
-	var slots []slot
-	var err error
-	if slotCount <= maxHeapSlots {
-		slots = make([]slot, slotCount)
-	} else if slots, err = offheap.Allocate[slot](&memory, slotCount); err != nil {
-		panic(fmt.Errorf("hashtable: allocate %d slots: %w", slotCount, err))
-	}
-	for index := range s.slots {
-		if old := &s.slots[index]; old.key != 0 {
-			moved := &slots[findSlot(slots, old.key)]
-			moved.key = old.key
-			moved.value.Store(old.value.Load())
-		}
-	}
-	t.replaceSlots(s, slots, memory)
-}
-
-func (t *Table) replaceSlots(s *stripe, slots []slot, memory offheap.Arena) {
-	t.allocatedBytes.Add(int64(len(slots)-len(s.slots)) * slotBytes)
-	s.mutex.Lock()
-	s.slots = slots
-	s.mutex.Unlock()
-	s.memory.Release()
-	s.memory = memory
-}
-
-// Clear removes all entries and frees their memory. It belongs to the writer.
-func (t *Table) Clear() {
-	for index := range t.stripes {
-		t.replaceSlots(&t.stripes[index], nil, offheap.Arena{})
-		t.stripes[index].count = 0
-	}
-	t.entryCount.Store(0)
 }
 
 // Len returns the number of entries.

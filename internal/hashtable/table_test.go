@@ -66,3 +66,24 @@ func TestReadersFindAnEntryWhileOthersChange(t *testing.T) {
 		table.Delete(stableCount + 1 + key)
 	}
 }
+
+// All keys after the first ones fall into one stripe, which outgrows the table during its resizes.
+func TestUnevenStripesKeepTheirEntries(t *testing.T) {
+	t.Parallel()
+	const evenCount, unevenCount = 80_000, 4000
+	var table Table
+	defer table.Clear()
+	var keys []uint64
+	for key := uint64(1); len(keys) < evenCount+unevenCount; key++ {
+		if len(keys) < evenCount || getStripeIndex(key) == stripeCount-1 {
+			keys = append(keys, key)
+			table.Set(key, key)
+		}
+	}
+	for _, key := range keys {
+		if actual := table.Delete(key); actual != key {
+			t.Fatalf("Delete(%d) returned %d", key, actual)
+		}
+	}
+	require.Zero(t, table.Len())
+}

@@ -24,5 +24,9 @@ func unmap(mapping []byte) {
 	_ = unix.Munmap(mapping) // Fails only for a slice that Mmap did not return.
 }
 
+func discardPages(pages []byte) {
+	_ = unix.Madvise(pages, unix.MADV_DONTNEED) // Otherwise they are freed with their mapping.
+}
+
 // Poison marks memory as freed. It does nothing without the race detector.
 func Poison([]byte) {}

@@ -19,6 +19,8 @@ func mapMemory(size int) ([]byte, error) {
 
 func unmap(mapping []byte) { Poison(mapping) }
 
+func discardPages(pages []byte) { Poison(pages) }
+
 // Poison overwrites freed memory. The race detector reports the write against every reader that is not ordered
 // before it. A later reader, or one in assembly, which the detector does not see, gets invalid data.
 func Poison(data []byte) {

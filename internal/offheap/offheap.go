@@ -5,6 +5,7 @@
 package offheap
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"unsafe"
@@ -21,8 +22,6 @@ const (
 type Arena struct {
 	// Pool, if set, supplies and takes back the mappings.
 	Pool *Pool
-	// IsExact keeps a mapping from being rounded up to whole huge pages, which can double the memory of a small one.
-	IsExact bool
 	// Directory, if set, makes the next mappings those of nameless files in it. The kernel may evict their pages.
 	Directory string
 
@@ -93,7 +92,7 @@ func (a *Arena) obtainMapping(size int) ([]byte, error) {
 		// Pages that are not written cost nothing, and let the mapping serve a slightly larger request later.
 		size += size / 16
 	}
-	if size > hugePageBytes/2 && !a.IsExact {
+	if size > hugePageBytes/2 {
 		// Linux aligns a mapping to huge pages only if its size is a multiple of theirs.
 		size = roundUp(size, hugePageBytes)
 	}
@@ -105,6 +104,16 @@ func Allocate[T any](arena *Arena, count int) (elements []T, err error) {
 	Plan(arena, &elements, count)
 	err = arena.Commit()
 	return elements, err
+}
+
+// Discard lets the kernel free the whole pages within elements, a part of an allocation that is not used again.
+func Discard[T any](elements []T) {
+	data := unsafe.Slice((*byte)(unsafe.Pointer(&elements[0])), len(elements)*int(unsafe.Sizeof(elements[0])))
+	pageBytes := os.Getpagesize()
+	start := int(-uintptr(unsafe.Pointer(&data[0])) % uintptr(pageBytes))
+	if length := (len(data) - start) / pageBytes * pageBytes; length > 0 {
+		discardPages(data[start : start+length])
+	}
 }
 
 // Size returns the number of bytes allocated outside files.
@@ -122,5 +131,5 @@ func (a *Arena) Release() {
 	for _, mapping := range a.fileMappings {
 		_ = unix.Munmap(mapping) // Fails only for a slice that Mmap did not return.
 	}
-	*a = Arena{Pool: a.Pool, IsExact: a.IsExact}
+	*a = Arena{Pool: a.Pool}
 }
