@@ -25,6 +25,8 @@ type compactionPolicy struct {
 	collectedTombstones, rememberedGeneration uint64
 	// erasureGeneration is the requested one, as far as the floor allows. filterGeneration is that of the RowFilter.
 	erasureGeneration, filterGeneration uint64
+	// oldestNumber is set by selectVictims. Removals that concern only older segments are garbage.
+	oldestNumber uint32
 }
 
 func (e *DiskEngine) getCompactionPolicy() compactionPolicy {
@@ -43,7 +45,22 @@ func (p compactionPolicy) getGarbageBytes(s *segment) int64 {
 	if s.tombstoneGeneration <= min(p.collectedTombstones, p.rememberedGeneration) {
 		garbageBytes += s.tombstoneBytes
 	}
-	return min(garbageBytes, s.footerOffset)
+	garbageBytes = min(garbageBytes, s.footerOffset)
+	if s.lastRootSegment < p.oldestNumber {
+		garbageBytes += s.removalBytes
+	}
+	return garbageBytes
+}
+
+// findOldestNumber returns the lowest number of the data segments that are not in excluded.
+func findOldestNumber(segments, excluded map[uint32]*segment) uint32 {
+	oldestNumber := uint32(math.MaxUint32)
+	for number, s := range segments {
+		if !s.isHistory && excluded[number] == nil {
+			oldestNumber = min(oldestNumber, number)
+		}
+	}
+	return oldestNumber
 }
 
 func (p compactionPolicy) getGarbageShare(s *segment) float64 {
@@ -52,6 +69,7 @@ func (p compactionPolicy) getGarbageShare(s *segment) float64 {
 
 // selectVictims returns the data segments to compact, which have about maxMovedBytes that are not garbage at most.
 func (p compactionPolicy) selectVictims(segments map[uint32]*segment, maxMovedBytes int64) (victims []*segment) {
+	p.oldestNumber = findOldestNumber(segments, nil)
 	var candidates []*segment
 	var totalBytes, garbageBytes int64
 	smallCount := 0
@@ -82,7 +100,8 @@ func (p compactionPolicy) selectVictims(segments map[uint32]*segment, maxMovedBy
 		fillsSegment := movedBytes < minMovedBytes && freedBytes > s.byteCount/maxGarbageDivisor
 		slowsScans := s.wideTombstoneCount > maxWideTombstones && s.tombstoneGeneration <= p.collectedTombstones
 		isMerged := smallCount > maxSmallCount && isSmall(s)
-		if movedBytes < maxMovedBytes && (hasExcess || fillsSegment || slowsScans || isMerged) {
+		isEmpty := freedBytes == s.footerOffset+s.removalBytes
+		if movedBytes < maxMovedBytes && (hasExcess || fillsSegment || slowsScans || isMerged || isEmpty) {
 			victims = append(victims, s)
 			movedBytes += s.byteCount - freedBytes
 			totalBytes -= freedBytes
@@ -109,12 +128,7 @@ func (r *rewriter) moveBlocks(victims []*segment) (err error) {
 	for _, victim := range victims {
 		r.victims[victim.number] = victim
 	}
-	oldestNumber := uint32(math.MaxUint32)
-	for number, s := range e.view.Load().segments {
-		if !s.isHistory && r.victims[number] == nil {
-			oldestNumber = min(oldestNumber, number)
-		}
-	}
+	oldestNumber := findOldestNumber(e.view.Load().segments, r.victims)
 	var changes []bucketChanges
 	var items []footerItem
 	wideBuckets := map[uint64]bool{}

@@ -172,7 +172,7 @@ func TestFilesStayProportionalToTheData(t *testing.T) {
 	for f.disk.CanFreeSpace() {
 		f.flush()
 	}
-	require.Less(t, f.disk.GetStatistics().FileBytes, int64(100<<10))
+	require.Less(t, f.disk.GetStatistics().FileBytes, int64(32<<10))
 	require.Less(t, f.pool.GetCachedBytes(), int64(100<<10))
 	require.NoError(t, f.restart())
 	f.requireSameContents()

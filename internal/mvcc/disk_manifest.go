@@ -91,9 +91,9 @@ func (e *DiskEngine) codeFiles(c *manifestCodec, bucketCount *int, segments *[]*
 			kind = 1
 		}
 		codeInteger(c, &kind)
-		codeInteger(c, &s.number)
+		codeInteger(c, &s.number, &s.lastRootSegment)
 		codeInteger(c, &s.generation, &s.tombstoneGeneration, &s.oldestTombstone, &s.oldestReplacement, &s.filterGeneration)
-		codeInteger(c, &s.byteCount, &s.footerOffset, &s.tombstoneBytes, &s.wideTombstoneCount, &s.garbageBytes)
+		codeInteger(c, &s.byteCount, &s.footerOffset, &s.tombstoneBytes, &s.wideTombstoneCount, &s.garbageBytes, &s.removalBytes)
 		if c.isDecoding {
 			s.isHistory = kind == 1
 		}

@@ -44,6 +44,9 @@ type segment struct {
 	// counts those outside roots that were not yet collected when they were written.
 	tombstoneGeneration                uint64
 	tombstoneBytes, wideTombstoneCount int64
+	// removalBytes is the size of its items of removalItem, and lastRootSegment the highest of their arguments.
+	removalBytes    int64
+	lastRootSegment uint32
 	// oldestTombstone is the generation of the oldest tombstone whose key it has, or 0.
 	oldestTombstone uint64
 	// filterGeneration is the Generation of the RowFilter with which it was written.
@@ -194,7 +197,10 @@ func (w *segmentWriter) addBlock(kind itemKind, bucket uint64, payload []byte) (
 
 // addRemoval appends a removalItem to the footer.
 func (w *segmentWriter) addRemoval(bucket uint64, lastRootSegment uint32) {
+	length := len(w.footer)
 	w.footer = appendFooterItem(w.footer, removalItem, bucket, int(lastRootSegment))
+	w.segment.removalBytes += int64(len(w.footer) - length)
+	w.segment.lastRootSegment = max(w.segment.lastRootSegment, lastRootSegment)
 }
 
 func (w *segmentWriter) writeBlock(payload []byte) error {
