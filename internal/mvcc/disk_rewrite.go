@@ -536,6 +536,6 @@ func (e *DiskEngine) updateIndex(items []footerItem) {
 
 // abandon closes the segments that are unfinished after an error.
 func (r *rewriter) abandon() {
-	r.data.abandonSegment()
-	r.history.abandonSegment()
+	r.data.close()
+	r.history.close()
 }

@@ -15,8 +15,9 @@ import (
 
 const (
 	segmentSuffix = ".segment"
-	// writeBytes is the size of one write, which a read from the same disk may have to wait behind.
-	writeBytes = 256 << 10
+	// writeBytes is the size of one write, which a read from the same disk may have to wait behind. On a disk that
+	// reads saturate, each write waits in their queue, so smaller ones would not keep up.
+	writeBytes = 1 << 20
 	// A block's key in the cache is its segment's cacheID, and its offset in cacheOffsetBits. A footer's offset can
 	// exceed those of a location.
 	cacheOffsetBits = offsetBits + 3
@@ -174,7 +175,7 @@ func (w *segmentWriter) beginSegment(filterGeneration uint64) error {
 	}
 	e.lastSegmentNumber++
 	if w.buffer == nil {
-		w.buffer = blockio.AllocateBuffer(min(writeBytes, blockio.AlignUp(e.segmentBytes)))[:0]
+		w.buffer = blockio.AcquireBuffer(min(writeBytes, blockio.AlignUp(e.segmentBytes)))[:0]
 	}
 	w.footer = append(w.footer[:0], footerVersion)
 	return w.retry(func() error {
@@ -261,8 +262,12 @@ func (w *segmentWriter) finishSegment() error {
 	return nil
 }
 
-// abandonSegment closes an unfinished segment. The next load removes its file.
-func (w *segmentWriter) abandonSegment() {
+// close releases the buffer and an unfinished segment. The next load removes its file.
+func (w *segmentWriter) close() {
+	if w.buffer != nil {
+		blockio.ReleaseBuffer(w.buffer[:cap(w.buffer)])
+		w.buffer = nil
+	}
 	if w.segment != nil {
 		w.segment.release()
 		w.segment = nil
