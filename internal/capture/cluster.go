@@ -96,7 +96,7 @@ func (s *Sink) updateFilterRestrictions(
 func (s *Sink) BindTables(columns [][]mapping.Column) ([]*mapping.Binding, error) {
 	var bindings []*mapping.Binding
 	for index, table := range s.Mapping.Tables {
-		binding, err := mapping.Bind(table, columns[index], s.logInvalidValue)
+		binding, err := mapping.Bind(table, columns[index], s.LogInvalidValue)
 		if err != nil {
 			return nil, err
 		}

@@ -88,7 +88,11 @@ func (s *Sink) ReportProgress(ctx context.Context, marker uint64) error {
 	return s.writer.producer.ReportSourceProgress(ctx, marker)
 }
 
-func (s *Sink) logInvalidValue(outcome string, cause error) {
+// HasProgressed reports whether the stream has had a state of the source from after the start of this process.
+func (s *Sink) HasProgressed() bool { return s.progressCount > 0 }
+
+// LogInvalidValue counts an invalid value, and logs some of them. Any goroutine may call it.
+func (s *Sink) LogInvalidValue(outcome string, cause error) {
 	count := s.invalidValueCount.Add(1)
 	s.invalidValueLog.Do(func() { s.Logger.Warn(outcome, "total_count", count, "cause", cause) })
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/bilmora/genpin/internal/capture"
+	"github.com/bilmora/genpin/internal/capture/kafka"
 	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/capture/postgres"
 )
@@ -22,36 +23,82 @@ const sourceURLVariable = "GENPIN_POSTGRES_URL"
 const captureBallastBytes = 128 << 20
 
 func newCaptureCommand() *cobra.Command {
+	command := newParentCommand("capture", "Follow the changes of a database, or the records of Kafka topics")
+	command.AddCommand(newPostgresCaptureCommand(), newKafkaCaptureCommand())
+	return command
+}
+
+// newSourceCommand returns a command that captures the source which newSource returns for its mapping file.
+func newSourceCommand(command *cobra.Command, newSource func(*mapping.File) (capture.Source, error)) *cobra.Command {
 	var options capture.Options
-	postgresCommand := newClientCommand(&cobra.Command{
+	command.Args = cobra.ExactArgs(1)
+	command = newClientCommand(command, func(invocation *invocation) (err error) {
+		if options.Mapping, err = mapping.Load(invocation.arguments[0]); err != nil {
+			return err
+		}
+		source, err := newSource(options.Mapping)
+		if err != nil {
+			return err
+		}
+		options.Client = invocation.client
+		options.CallTimeout = invocation.timeout
+		options.Logger = slog.New(newLogHandler(invocation.command, slog.LevelInfo))
+		ballast := make([]byte, captureBallastBytes)
+		defer runtime.KeepAlive(ballast)
+		return capture.Run(invocation.command.Context(), source, options)
+	})
+	flags := command.Flags()
+	flags.BoolVar(&options.OpenCluster, "open", false, "open a closed cluster once the initial copy is complete")
+	flags.BoolVar(&options.ReplaceExistingItems, "replace-existing-items", false,
+		"let a copy delete items that another producer wrote, if they fit the ids of the mapping and no row gives them")
+	return command
+}
+
+func newPostgresCaptureCommand() *cobra.Command {
+	return newSourceCommand(&cobra.Command{
 		Use:   "postgres MAPPING_FILE",
 		Short: "Copy the tables of a PostgreSQL database and follow their changes until Ctrl-C",
 		Long: `Copy the tables that MAPPING_FILE names, then append their commits, each whole and in order.
 $` + sourceURLVariable + ` is the connection string. A restart continues after the last saved commit.`,
 		Example: "  " + sourceURLVariable + "=postgres://app@localhost/shop genpin capture postgres mapping.yaml --open",
-		Args:    cobra.ExactArgs(1),
-	}, func(invocation *invocation) (err error) {
-		if options.Mapping, err = mapping.Load(invocation.arguments[0]); err != nil {
-			return err
+	}, func(file *mapping.File) (capture.Source, error) {
+		if err := file.CheckForDatabase(); err != nil {
+			return nil, err
 		}
 		sourceURL := strings.TrimSpace(os.Getenv(sourceURLVariable))
 		if sourceURL == "" {
-			return fmt.Errorf("set $%s to the source's connection string, such as postgres://USER:PASSWORD@HOST:PORT/DATABASE", sourceURLVariable)
+			return nil, fmt.Errorf("set $%s to the source's connection string, such as "+
+				"postgres://USER:PASSWORD@HOST:PORT/DATABASE", sourceURLVariable)
 		}
-		source, err := postgres.NewSource(sourceURL)
-		if err != nil {
-			return err
-		}
-		options.Client, options.CallTimeout, options.Logger = invocation.client, invocation.timeout, slog.New(newLogHandler(invocation.command, slog.LevelInfo))
-		ballast := make([]byte, captureBallastBytes)
-		defer runtime.KeepAlive(ballast)
-		return capture.Run(invocation.command.Context(), source, options)
+		return postgres.NewSource(sourceURL)
 	})
-	flags := postgresCommand.Flags()
-	flags.BoolVar(&options.OpenCluster, "open", false, "open a closed cluster once the initial copy is complete")
-	flags.BoolVar(&options.ReplaceExistingItems, "replace-existing-items", false,
-		"let a copy delete items that another producer wrote, if they fit the ids of the mapping and no row gives them")
-	command := newParentCommand("capture", "Follow the changes of a database")
-	command.AddCommand(postgresCommand)
+}
+
+func newKafkaCaptureCommand() *cobra.Command {
+	var config kafka.Config
+	command := newSourceCommand(&cobra.Command{
+		Use:   "kafka MAPPING_FILE",
+		Short: "Append the JSON or Avro records of Kafka topics, plain or from Debezium, until Ctrl-C",
+		Long: `Append the committed records of the topics that MAPPING_FILE names, each once and in its partition's order.
+Debezium's transactions become visible whole. A restart continues after the last saved record.
+
+$` + kafka.UserVariable + ` and $` + kafka.PasswordVariable + ` are the credentials for SASL.
+$` + kafka.RegistryURLVariable + ` is the schema registry for Avro, such as https://USER:PASSWORD@HOST:PORT.`,
+		Example: "  genpin capture kafka mapping.yaml --brokers kafka-1:9092,kafka-2:9092 --open",
+	}, func(file *mapping.File) (capture.Source, error) {
+		config.User = os.Getenv(kafka.UserVariable)
+		config.Password = os.Getenv(kafka.PasswordVariable)
+		config.RegistryURL = strings.TrimSpace(os.Getenv(kafka.RegistryURLVariable))
+		return kafka.NewSource(file, config)
+	})
+	flags := command.Flags()
+	flags.StringSliceVar(&config.Brokers, "brokers", nil, "the `HOST:PORT` addresses of some brokers")
+	flags.BoolVar(&config.UsesTLS, "kafka-tls", false, "connect to the brokers with TLS")
+	flags.StringVar(&config.AuthorityFile, "kafka-ca", "",
+		"the PEM `FILE` with the authorities of the brokers and the registry; implies --kafka-tls")
+	flags.StringVar(&config.CertificateFile, "kafka-certificate", "",
+		"the PEM `FILE` with a client certificate; implies --kafka-tls")
+	flags.StringVar(&config.KeyFile, "kafka-key", "", "the PEM `FILE` with the key of --kafka-certificate")
+	flags.StringVar(&config.Mechanism, "kafka-sasl", "", "the SASL `MECHANISM`: plain, scram-sha-256 or scram-sha-512")
 	return command
 }

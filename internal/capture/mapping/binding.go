@@ -23,6 +23,8 @@ type Binding struct {
 	schemaIndex *schema.Index
 	converter   schema.Converter
 	packedRow   []byte
+	// recordSchema is set by BindRecords, whose columns have the kinds of the current row.
+	recordSchema *schema.Index
 }
 
 // boundItem is a mapping with the indexes of its columns.
@@ -54,6 +56,8 @@ type field struct {
 	isLabel bool
 }
 
+var vectorTypes = []Type{{Kind: Vector}, {Kind: Float32, IsArray: true}, {Kind: Float64, IsArray: true}}
+
 // ColumnUse lists the columns of one mapping by name.
 type ColumnUse struct {
 	Mapping string
@@ -70,11 +74,14 @@ type ColumnUse struct {
 // Bind resolves the table's mappings. onInvalid gets OutcomeMarked or OutcomeOmitted for each invalid value.
 // The caller must call SetSchema before AppendEvents.
 func Bind(table *Table, columns []Column, onInvalid func(outcome string, cause error)) (*Binding, error) {
-	b := &Binding{Table: table, onInvalid: onInvalid, columns: columns}
-	for index := range table.items {
-		item := &boundItem{itemMapping: &table.items[index], textIndex: -1, vectorIndex: -1}
+	return (&Binding{Table: table, onInvalid: onInvalid, columns: columns}).bindItems()
+}
+
+func (b *Binding) bindItems() (*Binding, error) {
+	for index := range b.Table.items {
+		item := &boundItem{itemMapping: &b.Table.items[index], textIndex: -1, vectorIndex: -1}
 		if err := b.bindItem(item); err != nil {
-			return nil, table.Errorf("%s: %w", item, err)
+			return nil, b.Table.Errorf("%s: %w", item, err)
 		}
 		b.items = append(b.items, item)
 	}
@@ -98,7 +105,7 @@ func (b *Binding) bindItem(item *boundItem) (err error) {
 			if indexes[position], err = b.useColumn(item, name); err != nil {
 				return err
 			}
-			if err := b.columns[indexes[position]].checkIDUse(); err != nil {
+			if err := b.columns[indexes[position]].checkIDUse(); err != nil && !b.isForRecords() {
 				return err
 			}
 		}
@@ -119,7 +126,7 @@ func (b *Binding) bindItem(item *boundItem) (err error) {
 		return err
 	}
 	switch column := b.columns[item.vectorIndex]; {
-	case !slices.Contains([]Type{{Kind: Vector}, {Kind: Float32, IsArray: true}, {Kind: Float64, IsArray: true}}, column.Type):
+	case !b.isForRecords() && !slices.Contains(vectorTypes, column.Type):
 		return fmt.Errorf("column %q must have the type vector, halfvec, real[] or double precision[]", column.Name)
 	case b.getDimension(item) == 0:
 		return fmt.Errorf("the type of column %q has no dimension; set dimension in the mapping file", column.Name)
@@ -167,6 +174,9 @@ func (b *Binding) bindField(item *boundItem, columnName string, isLabel bool) er
 	bound := field{name: cmp.Or(item.rename[columnName], columnName), columnIndex: index, isLabel: isLabel}
 	bound.featureType = cmp.Or(columnTypeByName[item.types[columnName]], b.columns[index].Type.getFeatureType())
 	bound.isTypeDeclared = item.types[columnName] != ""
+	if b.isForRecords() && item.kind == featureKind && !b.resolveFeatureType(item, &bound) {
+		return nil
+	}
 	hasSameName := func(other field) bool { return other.name == bound.name && !other.isLabel }
 	switch {
 	case isLabel:

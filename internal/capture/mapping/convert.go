@@ -63,6 +63,11 @@ func parseFloatCell(bound field, sourceType Type, text []byte, bitSize int) (flo
 		}
 		text = []byte(values.NewDecimal(sourceNumber, sourceBitSize).String())
 	}
+	holdsEveryInteger := math.Abs(number) < values.MaxExactFloat32Integer ||
+		bitSize == 64 && math.Abs(number) < values.MaxExactInteger
+	if bound.isTypeDeclared && sourceType.Kind.isNumber() && holdsEveryInteger {
+		return number, nil
+	}
 	decimal, err := values.ParseDecimal(strings.TrimPrefix(string(text), "+"))
 	if err != nil {
 		return 0, err
@@ -127,11 +132,13 @@ func groupElements(elements []*structpb.Value, length int) (lists []*structpb.Va
 	return lists
 }
 
+func isTrue(text string) bool { return text == "t" || text == "true" }
+
 func parseScalarProperty(column Column, text string) (*structpb.Value, error) {
 	kind := column.Type.Kind
 	switch {
 	case kind == Bool:
-		return structpb.NewBoolValue(text == "t"), nil
+		return structpb.NewBoolValue(isTrue(text)), nil
 	case kind == JSON || kind == Vector:
 		value := &structpb.Value{}
 		if jsoninput.Unmarshal([]byte(text), value) != nil {
@@ -170,7 +177,7 @@ func listLabelValues(column Column, text []byte) (labelValues []string, err erro
 func appendLabelValues(labelValues []string, column Column, text string) ([]string, error) {
 	switch column.Type.Kind {
 	case Bool:
-		return append(labelValues, strconv.FormatBool(text == "t")), nil
+		return append(labelValues, strconv.FormatBool(isTrue(text))), nil
 	case JSON, Vector:
 		return appendJSONLabelValues(labelValues, text)
 	}

@@ -38,7 +38,8 @@ func (b *Binding) AppendEvents(events []*genpinv1.Event, oldRow, newRow []Value)
 		}
 	}
 	for _, item := range b.items {
-		if isUpdate && !slices.ContainsFunc(item.usedIndexes, func(index int) bool { return !oldRow[index].isEqual(newRow[index]) }) {
+		isChanged := func(index int) bool { return !oldRow[index].isEqual(newRow[index]) }
+		if isUpdate && !b.isForRecords() && !slices.ContainsFunc(item.usedIndexes, isChanged) {
 			continue
 		}
 		oldKey, oldErr := b.getKey(item, oldRow)
@@ -58,6 +59,11 @@ func (b *Binding) AppendEvents(events []*genpinv1.Event, oldRow, newRow []Value)
 		}
 		if put != nil {
 			events = append(events, put)
+		}
+		if b.isForRecords() {
+			continue
+		}
+		if put != nil {
 			digestChange += Key{item.kind, item.name, newKey.ids}.GetDigest()
 		}
 		if b.hasSavedItem(item, oldKey, oldRow) {
@@ -262,7 +268,7 @@ func (s rowSource) reportInvalid(column string, cause error) error {
 
 // dropVector reports whether the document is saved without its vector, for which reportInvalid has returned err.
 func (s rowSource) dropVector(err error) bool {
-	if err == nil || s.item.kind != documentKind || !s.isMarkable(err) {
+	if err == nil || s.item.kind != documentKind || !s.isMarkable(err) || s.values[s.item.vectorIndex].State == Invalid {
 		return false
 	}
 	s.onInvalid(OutcomeOmitted, s.Table.Errorf("%w; no search finds the document until its vector is corrected", err))
@@ -322,6 +328,8 @@ func (s rowSource) visitValue(index int, parse func(text []byte) error) error {
 	switch value := s.values[index]; value.State {
 	case Unavailable:
 		err = errUnavailable
+	case Invalid:
+		err = errors.New(string(value.Text))
 	case Present:
 		err = parse(value.Text)
 	}
@@ -401,6 +409,9 @@ func computeTextDigest(value Value, isDigest bool) ([]byte, error) {
 	if value.State == Unavailable {
 		return nil, errUnavailable
 	}
+	if value.State == Invalid {
+		return nil, errors.New(string(value.Text))
+	}
 	var text []byte
 	if value.State == Present {
 		text = value.Text
@@ -430,6 +441,8 @@ func (s rowSource) packFeatures() ([]byte, error) {
 			cell.State = row.Null
 		case Unavailable:
 			err = errUnavailable
+		case Invalid:
+			err = errors.New(string(value.Text))
 		case Present:
 			*cell, err = parseCell(*bound, s.columns[bound.columnIndex].Type, value.Text)
 		case BinaryFloat:

@@ -39,6 +39,10 @@ type File struct {
 	MaxSourceLag time.Duration `yaml:"max_source_lag"`
 	// TrustedOwners are the roles of the source whose code may run with the privileges of capture's user.
 	TrustedOwners []string `yaml:"trusted_owners"`
+	// Format is that of a Kafka source's records: FormatJSON or FormatAvro. Empty means FormatJSON.
+	Format string `yaml:"format"`
+	// Debezium is set if a Kafka source's records have Debezium's envelope.
+	Debezium *Debezium `yaml:"debezium"`
 }
 
 // Table holds the mappings of one source table.
@@ -52,6 +56,10 @@ type Table struct {
 	Documents []documentMapping `yaml:"documents"`
 	Vectors   []vectorMapping   `yaml:"vectors"`
 	OnInvalid string            `yaml:"on_invalid"`
+	// Topic has the table's records, if the source is Kafka.
+	Topic locatedString `yaml:"topic"`
+	// KeyColumns are the columns in the key of a record without an envelope.
+	KeyColumns []string `yaml:"key"`
 
 	path  string
 	items []itemMapping
@@ -218,10 +226,15 @@ func Parse(path string, content []byte) (*File, error) {
 	}
 	isListed, tableByKeySpace := map[[2]string]bool{}, map[string]*Table{}
 	for index, table := range file.Tables {
-		if table == nil || table.Name.Value == "" {
-			return nil, fmt.Errorf("%s: tables[%d] needs the key \"table\"", path, index)
+		if table == nil || table.Name.Value+table.Topic.Value == "" {
+			return nil, fmt.Errorf("%s: tables[%d] needs the key \"table\", or \"topic\" for Kafka", path, index)
 		}
-		table.path, table.Schema = path, cmp.Or(table.Schema, "public")
+		table.path = path
+		if table.Name.Value == "" {
+			table.Name = table.Topic
+		} else {
+			table.Schema = cmp.Or(table.Schema, "public")
+		}
 		if err := table.complete(); err != nil {
 			return nil, table.Errorf("%w", err)
 		}
@@ -441,7 +454,13 @@ func (t *Table) FormatDefinition() string {
 	return strings.Join(definitions, "\n")
 }
 
-func (t *Table) String() string { return t.Schema + "." + t.Name.Value }
+// String returns the qualified name of the table, or its topic if it has no name.
+func (t *Table) String() string {
+	if t.Schema == "" {
+		return t.Name.Value
+	}
+	return t.Schema + "." + t.Name.Value
+}
 
 // Errorf returns an error that names the table and its line in the mapping file.
 func (t *Table) Errorf(format string, arguments ...any) error {

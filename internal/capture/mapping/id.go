@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ func (b *Binding) formatID(id *template, columnIndexes []int, rowValues []Value)
 	buffer := make([]byte, 0, 64)
 	for position, index := range columnIndexes {
 		column := b.columns[index]
-		part, err := formatIDPart(column, string(rowValues[index].Text))
+		part, err := formatIDPart(column, rowValues[index])
 		if err != nil {
 			return "", &invalidValueError{column.Name, err}
 		}
@@ -33,10 +34,16 @@ func (b *Binding) formatID(id *template, columnIndexes []int, rowValues []Value)
 	return text, nil
 }
 
-func formatIDPart(column Column, text string) (string, error) {
+func formatIDPart(column Column, value Value) (string, error) {
+	text := string(value.Text)
 	valueType := column.Type
-	if valueType.IsArray || valueType.Kind == Integer {
+	switch {
+	case value.State == Invalid:
+		return "", errors.New(text)
+	case valueType.IsArray || valueType.Kind == Integer:
 		return text, nil
+	case valueType.Kind == JSON:
+		return "", errors.New("a JSON value cannot be part of an id")
 	}
 	if decimal, isFinite := parseDecimal(valueType.Kind, text); isFinite {
 		return decimal.String(), nil

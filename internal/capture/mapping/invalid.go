@@ -83,14 +83,18 @@ func (b *Binding) newPutOrMark(item *boundItem, key itemKey, values []Value) (*g
 		return nil, b.Table.Errorf("%w; remove \"on_invalid: stop\" from the table to mark the item and continue", err)
 	}
 	b.onInvalid(OutcomeMarked, b.Table.Errorf("%w", err))
+	return item.newMark(key, b.describeRow(item, values), invalid), nil
+}
+
+func (m *boundItem) newMark(key itemKey, rowName string, invalid *invalidValueError) *genpinv1.Event {
 	mark := &genpinv1.MarkInvalid{
-		Store:  item.kind.getStore(),
-		Item:   Key{item.kind, item.name, key.ids}.newItem(),
-		Row:    truncateText(b.describeRow(item, values), limits.MaxMarkTextBytes),
+		Store:  m.kind.getStore(),
+		Item:   Key{m.kind, m.name, key.ids}.newItem(),
+		Row:    truncateText(rowName, limits.MaxMarkTextBytes),
 		Column: truncateText(invalid.column, limits.MaxMarkTextBytes),
 		Cause:  truncateText(invalid.cause.Error(), limits.MaxMarkTextBytes),
 	}
-	return &genpinv1.Event{Change: &genpinv1.Event_MarkInvalid{MarkInvalid: mark}}, nil
+	return &genpinv1.Event{Change: &genpinv1.Event_MarkInvalid{MarkInvalid: mark}}
 }
 
 // describeRow returns the table and the values of the item's id columns, which include a unique key, as in

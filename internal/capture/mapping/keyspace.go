@@ -37,7 +37,11 @@ func (b *Binding) getKeySpace(item *boundItem) KeySpace {
 	for position, id := range item.templates {
 		pattern := regexp.QuoteMeta(id.literals[0])
 		for placeholder, columnIndex := range item.idIndexes[position] {
-			pattern += b.columns[columnIndex].getIDPattern() + regexp.QuoteMeta(id.literals[placeholder+1])
+			valuePattern := anyTextPattern
+			if !b.isForRecords() {
+				valuePattern = b.columns[columnIndex].getIDPattern()
+			}
+			pattern += valuePattern + regexp.QuoteMeta(id.literals[placeholder+1])
 		}
 		space.Patterns[position] = pattern
 	}

@@ -31,6 +31,8 @@ const (
 	ASCIICaselessText
 	// Opaque values can be equal although their texts differ, so they cannot be part of an id or label.
 	Opaque
+	// Untyped is the kind of a record's field of which only NULL has been seen.
+	Untyped
 )
 
 var kindByTypeName = map[string]Kind{
@@ -82,6 +84,8 @@ type Column struct {
 	HasNondeterministicCollation bool
 	// Decoder is required if the type is an array or an Interval.
 	Decoder Decoder
+	// IsSchemaless is true if only values have shown Type. A float feature may then round a fraction.
+	IsSchemaless bool
 }
 
 // Decoder parses the values whose text form only their source knows. It must be safe for concurrent use.
@@ -113,6 +117,8 @@ const (
 	Unavailable
 	// BinaryFloat has PostgreSQL's binary format in Text. Binding.AcceptsBinaryFloat says where it may occur.
 	BinaryFloat
+	// Invalid is a value that the source could not convert. Text is the cause.
+	Invalid
 )
 
 // Value is one column of one row, in PostgreSQL's text format.

@@ -1,0 +1,98 @@
+package kafka
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/go-json-experiment/json"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
+)
+
+// checkpointPrefix names the source and the version of the format. JSON follows it.
+const checkpointPrefix = "kafka1 "
+
+// startOverRemedy ends the messages of the stops that only a new stream ends.
+const startOverRemedy = `; to read the topics again from their start, run "genpin stream delete" and restart capture`
+
+// checkpoint is what each transaction of the stream saves.
+type checkpoint struct {
+	Topics    map[string]savedTopic `json:"topics"`
+	Positions sourcePositions       `json:"positions,omitzero"`
+}
+
+type savedTopic struct {
+	ID         [16]byte `json:"id"`
+	Definition uint64   `json:"definition"`
+	HasEvents  bool     `json:"has_events,omitzero"`
+	// Offsets and LeaderEpochs have the position of each partition.
+	Offsets      []int64 `json:"offsets"`
+	LeaderEpochs []int32 `json:"epochs"`
+}
+
+func decodeCheckpoint(encoded []byte) (decoded checkpoint, err error) {
+	if len(encoded) == 0 {
+		return decoded, nil
+	}
+	text, hasPrefix := bytes.CutPrefix(encoded, []byte(checkpointPrefix))
+	if !hasPrefix || json.Unmarshal(text, &decoded) != nil {
+		return checkpoint{}, errors.New(`its checkpoint is another source's; give the mapping another "name"`)
+	}
+	return decoded, nil
+}
+
+// encodeCheckpoint returns the checkpoint for the committed positions of topics.
+func encodeCheckpoint(topics []*topic, positions sourcePositions) []byte {
+	current := checkpoint{Topics: make(map[string]savedTopic, len(topics)), Positions: positions}
+	for _, t := range topics {
+		saved := savedTopic{ID: t.id, Definition: t.definition, HasEvents: t.hasEvents}
+		for _, p := range t.partitions {
+			saved.Offsets = append(saved.Offsets, p.committed.offset)
+			saved.LeaderEpochs = append(saved.LeaderEpochs, p.committed.leaderEpoch)
+		}
+		current.Topics[t.name] = saved
+	}
+	text, _ := json.Marshal(current, json.Deterministic(true)) // Every value has a JSON form.
+	return append([]byte(checkpointPrefix), text...)
+}
+
+// restoreTopics returns the topic of each table of file, and then the transaction topic, with their saved partitions.
+func (c checkpoint) restoreTopics(file *mapping.File) ([]*topic, error) {
+	var topics []*topic
+	transactionTopic := file.GetTransactionTopic()
+	for _, table := range file.Tables {
+		definition := fmt.Sprintf("%s\n%t %t %q %q", table.FormatDefinition(), file.Format == mapping.FormatAvro,
+			file.Debezium != nil, transactionTopic, table.KeyColumns)
+		topics = append(topics, &topic{name: file.GetTopic(table), definition: xxhash.Sum64String(definition)})
+	}
+	if transactionTopic != "" {
+		topics = append(topics, &topic{name: transactionTopic})
+	}
+	for _, t := range topics {
+		saved, isSaved := c.Topics[t.name]
+		switch {
+		case isSaved && saved.Definition != t.definition:
+			return nil, fmt.Errorf("the mapping of topic %s differs from the one that gave the saved items%s",
+				t.name, startOverRemedy)
+		case !isSaved && transactionTopic != "" && len(c.Topics) > 0:
+			return nil, fmt.Errorf("topic %s is new in the mapping, and was not part of the saved transactions%s",
+				t.name, startOverRemedy)
+		case len(saved.Offsets) != len(saved.LeaderEpochs):
+			return nil, fmt.Errorf("the checkpoint of topic %s is damaged%s", t.name, startOverRemedy)
+		}
+		t.id = saved.ID
+		t.hasEvents = saved.HasEvents
+		for index, offset := range saved.Offsets {
+			t.addPartition(position{offset: offset, leaderEpoch: saved.LeaderEpochs[index]})
+		}
+	}
+	return topics, nil
+}
+
+func (t *topic) addPartition(start position) {
+	added := &partition{topic: t, index: int32(len(t.partitions)), consumed: start, committed: start}
+	added.fetchedOffset = start.offset
+	t.partitions = append(t.partitions, added)
+}

@@ -1,0 +1,208 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/capture/record"
+)
+
+// converter turns records into changes, for one goroutine.
+type converter struct {
+	file   *mapping.File
+	mapper *record.Mapper
+	// isTransactional is true if changes are grouped by Debezium's transaction metadata.
+	isTransactional bool
+
+	values, keys record.Decoder
+	// envelope and the rows are reused for each record.
+	envelope       envelope
+	oldRow, newRow []mapping.Value
+	// events has those of the current chunk. Its changes refer to parts of it.
+	events []*genpinv1.Event
+}
+
+// refusalError says that a record shows a source which the mapping cannot reflect. Unlike a record.InvalidError, it
+// stops capture.
+type refusalError struct{ error }
+
+func newRefusal(format string, arguments ...any) error {
+	return &refusalError{fmt.Errorf(format, arguments...)}
+}
+
+func newConverter(file *mapping.File, catalog *record.Catalog, registry *record.Registry) (*converter, error) {
+	mapper, err := catalog.NewMapper()
+	c := &converter{file: file, mapper: mapper, isTransactional: file.GetTransactionTopic() != ""}
+	c.values.Registry = registry
+	c.keys.Registry = registry
+	return c, err
+}
+
+// convertChunk sets the changes of fetched. Its error concerns no single record, such as a failure of the registry.
+func (c *converter) convertChunk(ctx context.Context, fetched *chunk) error {
+	fetched.changes = make([]change, len(fetched.records))
+	c.events = make([]*genpinv1.Event, 0, len(fetched.records))
+	for index, source := range fetched.records {
+		converted := &fetched.changes[index]
+		converted.next = position{offset: source.Offset + 1, leaderEpoch: source.LeaderEpoch}
+		converted.recordBytes = changeOverheadBytes + len(source.Key) + len(source.Value)
+		if source.Attrs.IsControl() {
+			continue
+		}
+		eventCount := len(c.events)
+		if err := c.convertRecord(ctx, fetched, source, converted); err != nil {
+			return err
+		}
+		converted.events = slices.Clip(c.events[eventCount:])
+		for _, event := range converted.events {
+			converted.eventBytes += event.SizeVT()
+		}
+	}
+	return nil
+}
+
+func (c *converter) convertRecord(ctx context.Context, fetched *chunk, source *kgo.Record, converted *change) error {
+	// The mark of a record of the transaction topic goes to the first table.
+	isBoundary := fetched.topicIndex == len(c.mapper.Tables)
+	table := c.mapper.Tables[fetched.topicIndex%len(c.mapper.Tables)]
+	var err error
+	switch {
+	case source.Value == nil && !isBoundary:
+		err = c.convertTombstone(ctx, table, source)
+	case source.Value == nil:
+	case source == fetched.firstRecord && c.values.Registry == nil && record.HasAvroHeader(source.Value):
+		err = newRefusal(`the topic's first record is in Avro; set "format: avro" in the mapping`)
+	case isBoundary:
+		err = c.convertBoundary(ctx, source, converted)
+	case c.file.Debezium != nil:
+		err = c.convertEnvelope(ctx, table, source, converted)
+	default:
+		err = c.convertPlainRecord(ctx, table, source, source == fetched.firstRecord)
+	}
+	if err == nil {
+		return nil
+	}
+	origin := describeRecord(source.Topic, source.Partition, source.Offset)
+	if _, isRefusal := errors.AsType[*refusalError](err); isRefusal {
+		converted.err = fmt.Errorf("%s: %w", origin, err)
+		return nil
+	}
+	if !isInvalid(err) {
+		return err
+	}
+	var keyRow []mapping.Value
+	if hasKey := c.file.Debezium != nil || len(table.Binding.Table.KeyColumns) > 0; hasKey && !isBoundary {
+		var keyErr error
+		if keyRow, keyErr = c.readKeyRow(ctx, table, source); keyErr != nil && !isInvalid(keyErr) {
+			return keyErr
+		}
+	}
+	if events, stopErr := table.Binding.AppendMarks(c.events, keyRow, origin, err); stopErr == nil {
+		c.events = events
+	} else {
+		converted.err = stopErr
+	}
+	return nil
+}
+
+func isInvalid(err error) bool {
+	_, isInvalid := errors.AsType[*record.InvalidError](err)
+	return isInvalid
+}
+
+// decodeKey returns the fields of a record's key. It fails unless they include the table's key columns.
+func (c *converter) decodeKey(ctx context.Context, table *record.Table, source *kgo.Record) (record.Object, error) {
+	keyColumns := table.Binding.Table.KeyColumns
+	var scalarName string
+	if len(keyColumns) == 1 {
+		scalarName = keyColumns[0]
+	}
+	key, err := c.keys.DecodeKey(ctx, source.Key, scalarName)
+	if err != nil {
+		return key, fmt.Errorf("key: %w", err)
+	}
+	for _, name := range keyColumns {
+		if record.FindField(key.Fields, name) == nil {
+			return key, record.NewInvalidError("the record's key has no value for the field %q", name)
+		}
+	}
+	return key, nil
+}
+
+// readKeyRow returns a row that has only the values of a record's key, or nil and an error.
+func (c *converter) readKeyRow(ctx context.Context, table *record.Table, source *kgo.Record) ([]mapping.Value, error) {
+	key, err := c.decodeKey(ctx, table, source)
+	if err != nil {
+		return nil, err
+	}
+	c.oldRow = table.NewRow(c.oldRow)
+	table.ReadKey(c.oldRow, key)
+	return c.oldRow, nil
+}
+
+func (c *converter) convertTombstone(ctx context.Context, table *record.Table, source *kgo.Record) error {
+	switch {
+	case c.isTransactional:
+		// It follows a delete, and is not counted.
+		return nil
+	case c.file.Debezium == nil && len(table.Binding.Table.KeyColumns) == 0:
+		return record.NewInvalidError(`the record is a tombstone, which deletes items only if the mapping has "key"`)
+	}
+	keyRow, err := c.readKeyRow(ctx, table, source)
+	if err == nil {
+		c.events = table.Binding.AppendDeletes(c.events, keyRow)
+	}
+	return err
+}
+
+func (c *converter) convertPlainRecord(
+	ctx context.Context, table *record.Table, source *kgo.Record, isFirst bool,
+) error {
+	object, err := c.values.DecodeObject(ctx, source.Value)
+	switch {
+	case err != nil:
+		return err
+	case isFirst && hasEnvelope(object):
+		return newRefusal(`the record has Debezium's envelope; add "debezium: {topic_prefix: ...}" to the mapping, ` +
+			`and give the connector provide.transaction.metadata=true or the mapping "independent_records: true"`)
+	case hasEnvelope(object):
+		return record.NewInvalidError("the record has Debezium's envelope, unlike the topic's first record")
+	}
+	var key record.Object
+	isMissing := func(name string) bool { return record.FindField(object.Fields, name) == nil }
+	if slices.ContainsFunc(table.Binding.Table.KeyColumns, isMissing) {
+		if key, err = c.decodeKey(ctx, table, source); err != nil {
+			return err
+		}
+	}
+	if err := table.Prepare(ctx, object, key); err != nil {
+		return err
+	}
+	c.newRow = table.NewRow(c.newRow)
+	table.ReadRow(c.newRow, object)
+	table.ReadKey(c.newRow, key)
+	if err := table.CompleteRow(c.newRow); err != nil {
+		return err
+	}
+	// The row is its own predecessor, so an item that it no longer gives is deleted.
+	eventCount := len(c.events)
+	if err := c.appendEvents(table, c.newRow, c.newRow); err != nil || len(c.events) > eventCount {
+		return err
+	}
+	return record.NewInvalidError("the record gives no item, because each has a null among the fields %q", table.Named.IDs)
+}
+
+func (c *converter) appendEvents(table *record.Table, oldRow, newRow []mapping.Value) error {
+	events, _, err := table.Binding.AppendEvents(c.events, oldRow, newRow)
+	if err != nil {
+		return &refusalError{err}
+	}
+	c.events = events
+	return nil
+}

@@ -1,0 +1,181 @@
+package kafka
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/capture/record"
+)
+
+const independentHeader = "debezium: {topic_prefix: p, independent_records: true}\n"
+
+// schemaHolder is a record.Cluster without a cluster.
+type schemaHolder struct{ schema *genpinv1.Schema }
+
+func (h *schemaHolder) GetOutboxSchema(context.Context) (*genpinv1.Schema, error) {
+	return h.schema, nil
+}
+
+func (h *schemaHolder) ExtendSchema(_ context.Context, extended *genpinv1.Schema) (*genpinv1.Schema, error) {
+	h.schema = extended
+	return extended, nil
+}
+
+func newTestConverter(t testing.TB, mappingText string) *converter {
+	file, err := mapping.Parse("mapping.yaml", []byte(mappingText))
+	require.NoError(t, err)
+	require.NoError(t, file.CheckForKafka())
+	reporter := record.Reporter{OnInvalid: func(string, error) {}, OnMissingColumns: func(*mapping.Table, []string) {}}
+	catalog, err := record.NewCatalog(t.Context(), file, &schemaHolder{&genpinv1.Schema{}}, reporter)
+	require.NoError(t, err)
+	c, err := newConverter(file, catalog, nil)
+	require.NoError(t, err)
+	return c
+}
+
+// describeChange returns the kinds and keys of a record's events, and the causes of its marks, or its error.
+func describeChange(t *testing.T, c *converter, key, value string) string {
+	fetched := &chunk{records: []*kgo.Record{{Topic: "devices", Key: []byte(key), Value: []byte(value)}}}
+	if value == "" {
+		fetched.records[0].Value = nil
+	}
+	require.NoError(t, c.convertChunk(t.Context(), fetched))
+	if err := fetched.changes[0].err; err != nil {
+		return "stop: " + err.Error()
+	}
+	var parts []string
+	for _, event := range fetched.changes[0].events {
+		part := strings.TrimPrefix(fmt.Sprintf("%T", event.Change), "*genpinv1.Event_")
+		switch {
+		case event.GetMarkInvalid() != nil:
+			part += fmt.Sprintf(" %.9q: %s", event.GetMarkInvalid().Item.Id, event.GetMarkInvalid().Cause)
+		case event.GetDeleteEdge() != nil:
+			part += " " + event.GetDeleteEdge().SourceId
+		case event.GetPutEdge() != nil:
+			part += " " + event.GetPutEdge().SourceId
+		}
+		parts = append(parts, part)
+	}
+	return strings.Join(parts, ", ")
+}
+
+func TestEnvelopesWithAndWithoutThePreviousRow(t *testing.T) {
+	const edges = `edges: [{type: owns, source: "c-{owner}", target: "d-{id}"}]`
+	const documents = `documents: [{id: "d-{id}", text: note, vector: embedding, dimension: 1}]`
+	for _, test := range []struct{ items, operation, before, after, expected string }{
+		{edges, "u", `{"id": 1, "owner": 2}`, `{"id": 1, "owner": 3}`, "^DeleteEdge c-2, PutEdge c-3$"},
+		{edges, "u", `null`, `{"id": 1, "owner": 3}`, `^stop: .*previous value of column "owner".*REPLICA IDENTITY FULL`},
+		{edges, "d", `{"id": 1, "owner": 2}`, `null`, "^DeleteEdge c-2$"},
+		{edges, "d", `{"id": 1, "owner": null, "model": "x"}`, `null`, "^$"},
+		{edges, "d", `{"id": 1, "owner": 0, "model": ""}`, `null`, "MarkInvalid .*: the delete has only the row's key"},
+		{edges, "c", `null`, `{"id": 1, "owner": {"a": 1}}`, "^MarkInvalid .*cannot be part of an id$"},
+		{edges, "c", `null`, `{"other": 1}`, "^MarkInvalid .*none of the fields"},
+		{documents, "u", `{"id": 1, "embedding": [1]}`, `{"id": 1, "embedding": null}`, "^RetractDocument$"},
+		{documents, "u", `null`, `{"id": 1, "embedding": null}`, `^MarkInvalid "d-1": .* NULL or an unchanged`},
+		{documents, "u", `null`, `{"id": 1, "embedding": [1], "note": "x"}`, "^PutDocument$"},
+		{documents, "c", `null`, `{"id": 1, "embedding": [1], "note": "x", "note": "y"}`, "^MarkInvalid .*twice$"},
+		{"on_invalid: stop, " + documents, "x", `null`, `null`, "^stop: .*not a change in Debezium's envelope"},
+		{"on_invalid: omit, " + documents, "x", `null`, `null`, "^$"},
+	} {
+		c := newTestConverter(t, independentHeader+"tables: [{table: devices, "+test.items+"}]")
+		value := fmt.Sprintf(`{"op": %q, "before": %s, "after": %s, "source": {"connector": "mysql"}}`,
+			test.operation, test.before, test.after)
+		require.Regexp(t, test.expected, describeChange(t, c, `{"id": 1}`, value), value)
+	}
+}
+
+func TestDeleteWithOnlyDefaultsIsMarked(t *testing.T) {
+	const edges = `edges: [{type: owns, source: "c-{owner}", target: "d-{id}"}]`
+	c := newTestConverter(t, independentHeader+"tables: [{table: devices, "+edges+"}]")
+	const value = `{"schema": {"type": "struct", "fields": [{"field": "after", "type": "struct", "fields": [
+		{"field": "owner", "type": "int32", "default": 7}]}]},
+		"payload": {"op": "d", "before": {"id": 1, "owner": %d}, "source": {"connector": "postgresql"}}}`
+	require.Contains(t, describeChange(t, c, `{"id": 1}`, fmt.Sprintf(value, 7)), "the delete has only the row's key")
+	require.Equal(t, "DeleteEdge c-8", describeChange(t, c, `{"id": 1}`, fmt.Sprintf(value, 8)))
+}
+
+func TestPlainRecordWithoutAnItemIsMarked(t *testing.T) {
+	c := newTestConverter(t, `tables: [{topic: devices, nodes: [{type: device, id: "d-{id}"}]}]`)
+	require.Contains(t, describeChange(t, c, "", `{"id": null}`), "the record gives no item")
+}
+
+func TestEachFormOfThePlaceholderMarksItsItem(t *testing.T) {
+	c := newTestConverter(t, independentHeader+`tables: [{table: d, nodes: [{type: d, id: "d-{id}", properties: all}]}]`)
+	for _, form := range []string{
+		`"__debezium_unavailable_value"`, `["__debezium_unavailable_value"]`, `"X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="`,
+		`["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]`,
+		`[95,95,100,101,98,101,122,105,117,109,95,117,110,97,118,97,105,108,97,98,108,101,95,118,97,108,117,101]`,
+	} {
+		value := `{"op": "u", "after": {"id": 1, "large": ` + form + `}, "source": {"connector": "postgresql"}}`
+		require.Contains(t, describeChange(t, c, `{"id": 1}`, value), `"d-1": the value is an unchanged TOAST`, form)
+	}
+}
+
+func TestTombstoneWithoutKeyColumnsIsMarkedForEachKindOfItem(t *testing.T) {
+	for _, items := range []string{
+		`edges: [{type: calls, source: "a-{a}", target: "b-{b}"}]`, `keys: [{name: phone, value: "{a}", entity: "b-{b}"}]`,
+		`documents: [{id: "a-{a}", owner: "b-{b}"}]`,
+	} {
+		c := newTestConverter(t, "tables: [{topic: devices, "+items+"}]")
+		require.Regexp(t, `^MarkInvalid "\\x00invalid-": the record is a tombstone`, describeChange(t, c, "1", ""))
+	}
+}
+
+func TestMappingsThatKafkaCannotReflectAreRefused(t *testing.T) {
+	const node = `nodes: [{type: device, id: "d-{id}"}]`
+	for text, expected := range map[string]string{
+		`tables: [{table: devices, ` + node + `}]`:                                  `expected the key "topic"`,
+		`tables: [{topic: devices, key: [serial], ` + node + `}]`:                   `column "id", which is not in key`,
+		`tables: [{topic: "a b", ` + node + `}]`:                                    "not the name of a topic",
+		`{format: xml, tables: [{topic: devices, ` + node + `}]}`:                   "must be json or avro",
+		`{debezium: {}, tables: [{table: devices, ` + node + `}]}`:                  "needs topic_prefix",
+		`{debezium: {topic_prefix: p}, tables: [{topic: p.devices, ` + node + `}]}`: `needs the key "table"`,
+	} {
+		file, err := mapping.Parse("mapping.yaml", []byte(text))
+		require.NoError(t, err)
+		_, err = NewSource(file, Config{Brokers: []string{"localhost:1"}})
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestErrorsOfTheConfigurationHaveNoSecret(t *testing.T) {
+	const text = `{format: avro, tables: [{topic: t, nodes: [{type: n, id: "{id}"}]}]}`
+	file, err := mapping.Parse("mapping.yaml", []byte(text))
+	require.NoError(t, err)
+	brokers := []string{"localhost:1"}
+	for _, config := range []Config{
+		{Brokers: []string{"user:secret@localhost:1"}},
+		{Brokers: brokers, User: "user", Password: "secret"},
+		{Brokers: brokers, RegistryURL: "https://user:secret%zz@localhost"},
+		{Brokers: brokers, RegistryURL: "https://user:1/secret@localhost"},
+		{Brokers: brokers, RegistryURL: "user:secret@localhost"},
+	} {
+		_, err := NewSource(file, config)
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), "secret")
+	}
+}
+
+// BenchmarkConvertRecord converts plain records of 50 columns.
+func BenchmarkConvertRecord(b *testing.B) {
+	c := newTestConverter(b, `tables: [{topic: usage, features: [{group: usage, id: "c-{id}", columns: all}]}]`)
+	fetched := &chunk{}
+	for id := range maxChunkRecordCount {
+		value := fmt.Appendf(nil, `{"id":%d`, id)
+		for column := range 49 {
+			value = fmt.Appendf(value, `,"column_%02d":%g`, column, float32(id*column%9973)/7)
+		}
+		fetched.records = append(fetched.records, &kgo.Record{Value: append(value, '}')})
+	}
+	for b.Loop() {
+		require.NoError(b, c.convertChunk(b.Context(), fetched))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*maxChunkRecordCount), "ns/record")
+}

@@ -1,0 +1,38 @@
+// Package kafka is the capture source for Kafka topics, whose records are plain or have Debezium's envelope.
+//
+// # Structure
+//
+// An attempt runs these goroutines. The fetcher passes the records of each partition, in chunks, to converters, which
+// turn them into changes in parallel. The watcher lists the topics' end offsets again and again; each result is a
+// barrier. The main goroutine queues the changes by partition, asks a sequencer what to apply next, and appends that to
+// the stream. Sequencers are pure state machines. Capture is in no consumer group, and commits no offset to Kafka.
+//
+// # Invariants
+//
+//   - Each transaction of the stream ends at the end of a unit, and its checkpoint has the offsets after that unit. A
+//     unit is some records of one partition, a transaction of Debezium's source, or a snapshot of that source.
+//   - A partition is never read from another offset than the saved one, nor from another topic with the same name.
+//   - A marker is reported once everything that the source had at its creation is submitted. Without transaction
+//     metadata, that is everything below a barrier that was listed after the creation.
+//
+// # Debezium's transactions
+//
+// The connector writes each table to its own topic, and BEGIN and END records to a topic with one partition. After a
+// restart it repeats everything since its last saved offset. So each partition has the source's changes in order of
+// their first occurrences, but the partitions advance independently, and any suffix may be repeated.
+//
+// An END has the position of its commit, and the number of changes to each table. A change has its transaction's id,
+// its number among that transaction's changes to the table, and the position of the previous commit. An END at or below
+// the applied position is a repetition, and so is a change whose previous commit is below it. For a new END, the
+// sequencer takes each table's changes by their numbers from whichever partition has the next one at its head.
+//
+// The connector can save its offset between a commit and its END, which is then never written. All changes of that
+// transaction precede the next BEGIN in time, so the sequencer takes those below a barrier into the next END's unit.
+//
+// A snapshot replaces everything before it, including an earlier snapshot that was interrupted, so the sequencer skips
+// to the newest that it sees. It has no counts. It is taken to be whole once each of its tables has shown its last
+// record, and the transaction topic has advanced after snapshotQuietPeriod without a record of it.
+//
+// An END proves a marker if it was written after the marker's barrier, and committed after the marker's creation. The
+// first condition needs no clock, and notices a connector that has stopped. The second notices one that is behind.
+package kafka

@@ -1,0 +1,101 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/bilmora/genpin/internal/capture"
+)
+
+const (
+	// maxChunkRecordCount bounds the work that a converter takes at once.
+	maxChunkRecordCount = 500
+	// maxQueuedChunkCount bounds what is converted ahead of the main goroutine.
+	maxQueuedChunkCount = 32
+	// changeOverheadBytes is what a queued change counts for beside its record.
+	changeOverheadBytes = 256
+)
+
+// chunk is some consecutive records of one partition.
+type chunk struct {
+	topicIndex int
+	topicID    [16]byte
+	records    []*kgo.Record
+	// firstRecord is set in the chunk with the first record of a topic that has given no events yet.
+	firstRecord *kgo.Record
+
+	// converted is closed once changes, with an element for each record, or err is set.
+	converted chan struct{}
+	changes   []change
+	err       error
+}
+
+// fetcher passes the client's records to the converters, and in their order to the main goroutine.
+type fetcher struct {
+	client      *kgo.Client
+	topicNames  []string
+	unconverted chan<- *chunk
+	ordered     chan<- *chunk
+	// hasRecords has an element for each topic.
+	hasRecords []bool
+}
+
+func (f *fetcher) run(ctx context.Context) error {
+	for {
+		fetches := f.client.PollFetches(ctx)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		// The records after a loss must not be applied.
+		for _, failure := range fetches.Errors() {
+			return describeFetchError(failure)
+		}
+		for _, fetch := range fetches {
+			for _, fetched := range fetch.Topics {
+				if err := f.sendChunks(ctx, fetched); err != nil {
+					return err
+				}
+			}
+		}
+	}
+}
+
+func (f *fetcher) sendChunks(ctx context.Context, fetched kgo.FetchTopic) error {
+	topicIndex := slices.Index(f.topicNames, fetched.Topic)
+	for _, part := range fetched.Partitions {
+		for records := range slices.Chunk(part.Records, maxChunkRecordCount) {
+			next := &chunk{topicIndex: topicIndex, topicID: fetched.TopicID, records: records, converted: make(chan struct{})}
+			hasValue := func(source *kgo.Record) bool { return source.Value != nil && !source.Attrs.IsControl() }
+			if index := slices.IndexFunc(records, hasValue); index >= 0 && !f.hasRecords[topicIndex] {
+				f.hasRecords[topicIndex] = true
+				next.firstRecord = records[index]
+			}
+			for _, queue := range []chan<- *chunk{f.ordered, f.unconverted} {
+				select {
+				case queue <- next:
+				case <-ctx.Done():
+					return ctx.Err()
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func describeFetchError(failure kgo.FetchError) error {
+	if loss, isLoss := errors.AsType[*kgo.ErrDataLoss](failure.Err); isLoss {
+		return fmt.Errorf("topic %s, partition %d was truncated to offset %d after capture had read up to %d%s",
+			loss.Topic, loss.Partition, loss.ResetTo, loss.ConsumedTo, startOverRemedy)
+	}
+	err := fmt.Errorf("read topic %s, partition %d: %w", failure.Topic, failure.Partition, failure.Err)
+	if errors.Is(err, kerr.OffsetOutOfRange) {
+		// The next attempt compares the saved offset with the partition's, and names what is lost.
+		return fmt.Errorf("%w: %w", capture.ErrTransient, err)
+	}
+	return err
+}

@@ -1,0 +1,70 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+
+	"github.com/twmb/franz-go/pkg/kerr"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/bilmora/genpin/internal/capture"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/capture/record"
+)
+
+// consumer implements capture.Source. It holds the state that outlives an attempt.
+type consumer struct {
+	clientOptions []kgo.Opt
+	// registry is nil unless the records are in Avro.
+	registry *record.Registry
+	catalog  *record.Catalog
+	// newestSnapshot is the position of the newest snapshot that an attempt has seen, or 0.
+	newestSnapshot uint64
+	// missingTopics are those that this process has warned about.
+	missingTopics  map[string]bool
+	isLoadComplete bool
+	// truncation is the first truncationError. It ends every later attempt.
+	truncation error
+}
+
+// NewSource returns the source for the topics of file. It does not connect.
+func NewSource(file *mapping.File, config Config) (_ capture.Source, err error) {
+	if err := file.CheckForKafka(); err != nil {
+		return nil, err
+	}
+	c := &consumer{missingTopics: map[string]bool{}}
+	if c.clientOptions, err = config.listClientOptions(); err != nil {
+		return nil, err
+	}
+	if file.Format == mapping.FormatAvro {
+		c.registry, err = config.newRegistry()
+	}
+	return c, err
+}
+
+// RunAttempt implements capture.Source.
+func (c *consumer) RunAttempt(ctx context.Context, sink *capture.Sink) error {
+	if c.truncation != nil {
+		return c.truncation
+	}
+	err := (&attempt{consumer: c, Sink: sink}).run(ctx)
+	if _, isTruncation := errors.AsType[*truncationError](err); isTruncation {
+		c.truncation = err
+	}
+	if errors.Is(err, errNewerSnapshot) {
+		return nil
+	}
+	return err
+}
+
+// IsTransient implements capture.Source.
+func (c *consumer) IsTransient(err error) bool { return isTransient(err) }
+
+func isTransient(err error) bool {
+	return capture.IsTransient(err) || kerr.IsRetriable(err) || kgo.IsRetryableBrokerErr(err)
+}
+
+// ReleaseIfEmpty implements capture.Source. The brokers keep nothing for a stream.
+func (c *consumer) ReleaseIfEmpty(_ context.Context, sink *capture.Sink) (bool, error) {
+	return len(sink.GetWriter().GetCheckpoint()) == 0, nil
+}

@@ -1,0 +1,65 @@
+package kafka
+
+import (
+	"crypto/md5"
+	"encoding/base64"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/capture/record"
+)
+
+// placeholder is the default of Debezium's unavailable.value.placeholder.
+const placeholder = "__debezium_unavailable_value"
+
+// placeholderForms has the JSON that Debezium writes for an unchanged TOAST value of each type. None is shorter than
+// placeholder.
+var placeholderForms = listPlaceholderForms()
+
+var (
+	unavailableCause = []byte("the value is an unchanged TOAST value, which needs REPLICA IDENTITY FULL")
+	ambiguousCause   = []byte("the value is NULL or an unchanged TOAST value; only REPLICA IDENTITY FULL tells them apart")
+)
+
+func listPlaceholderForms() []string {
+	text := strconv.Quote(placeholder)
+	encoded := strconv.Quote(base64.StdEncoding.EncodeToString([]byte(placeholder)))
+	hstore := "{" + text + ":" + text + "}"
+	integers := strings.ReplaceAll(fmt.Sprintf("%d", []byte(placeholder)), " ", ",")
+	// Java's UUID.nameUUIDFromBytes gives version 3 of RFC 9562.
+	digest := md5.Sum([]byte(placeholder))
+	digest[6] = digest[6]&0x0f | 0x30
+	digest[8] = digest[8]&0x3f | 0x80
+	uuids := fmt.Sprintf(`["%x-%x-%x-%x-%x"]`, digest[:4], digest[4:6], digest[6:8], digest[8:10], digest[10:])
+	return []string{text, encoded, "[" + text + "]", "[" + encoded + "]", integers, uuids, hstore, strconv.Quote(hstore)}
+}
+
+func isPlaceholder(value []byte) bool {
+	return len(value) > len(placeholder) &&
+		slices.ContainsFunc(placeholderForms, func(form string) bool { return form == string(value) })
+}
+
+// resolveUnavailableValues replaces each value of newRow that the source did not send with that of oldRow, or else
+// makes it Invalid. newRow was read from after, and oldRow may be nil.
+func resolveUnavailableValues(table *record.Table, after record.Object, oldRow, newRow []mapping.Value, isUpdate bool) {
+	for _, field := range after.Fields {
+		isUnavailable := isPlaceholder(field.Value)
+		isAmbiguous := isUpdate && oldRow == nil && string(field.Value) == "null"
+		if !isUnavailable && !isAmbiguous {
+			continue
+		}
+		name := string(field.Name)
+		switch index := table.FindColumn(name); {
+		case index < 0:
+		case isUnavailable && oldRow != nil && oldRow[index].State == mapping.Present:
+			newRow[index] = oldRow[index]
+		case isUnavailable:
+			newRow[index] = mapping.Value{State: mapping.Invalid, Text: unavailableCause}
+		case slices.Contains(table.Named.Vectors, name) || after.Schema.GetField(name).LacksPlaceholder():
+			newRow[index] = mapping.Value{State: mapping.Invalid, Text: ambiguousCause}
+		}
+	}
+}

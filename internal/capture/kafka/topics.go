@@ -1,0 +1,151 @@
+package kafka
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// truncationError says that a partition ends before its saved offset. Later records can hide that from the brokers.
+type truncationError struct{ error }
+
+// checkTopics returns an error if a topic of the first barrier of an attempt cannot be read.
+func (a *attempt) checkTopics(first *barrier) error {
+	for index, t := range a.topics {
+		listed := first.topics[index]
+		isTransactionTopic := index == len(a.Mapping.Tables)
+		switch {
+		case len(listed.endOffsets) > 0 || len(t.partitions) > 0:
+		case isTransactionTopic:
+			return fmt.Errorf("topic %s does not exist, so capture cannot tell Debezium's transactions apart; give the "+
+				"connector provide.transaction.metadata=true and wait for its first transaction after the snapshot, or set "+
+				`"independent_records: true" under "debezium" if no two records need to become visible together`, t.name)
+		case a.Mapping.Debezium == nil:
+			return fmt.Errorf("topic %s does not exist", t.name)
+		case !a.missingTopics[t.name]:
+			a.missingTopics[t.name] = true
+			a.Logger.Warn("the topic does not exist, so its table is taken to be empty", "topic", t.name)
+		}
+		if err := checkOffsets(t, listed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkIdentity returns an error unless listed is the topic that has been read.
+func checkIdentity(t *topic, id [16]byte, partitionCount int) error {
+	hasOtherID := id != t.id && id != [16]byte{} && t.id != [16]byte{}
+	if hasOtherID || partitionCount < len(t.partitions) {
+		return fmt.Errorf("topic %s was deleted or created anew after capture had read it%s", t.name, startOverRemedy)
+	}
+	return nil
+}
+
+// checkOffsets returns an error unless each saved offset of t is within its partition.
+func checkOffsets(t *topic, listed listedTopic) error {
+	if err := checkIdentity(t, listed.id, len(listed.endOffsets)); err != nil {
+		return err
+	}
+	for index, p := range t.partitions {
+		switch offset := p.committed.offset; {
+		case offset < listed.startOffsets[index]:
+			return newLossError(t, index, offset, listed.startOffsets[index])
+		case offset > listed.endOffsets[index]:
+			return &truncationError{fmt.Errorf("topic %s, partition %d was truncated to offset %d after capture had read "+
+				"up to %d%s", t.name, index, listed.endOffsets[index], offset, startOverRemedy)}
+		}
+	}
+	return nil
+}
+
+func newLossError(t *topic, partitionIndex int, offset, startOffset int64) error {
+	return fmt.Errorf("the records at offsets %d to %d of topic %s, partition %d were deleted before capture read them%s",
+		offset, startOffset-1, t.name, partitionIndex, startOverRemedy)
+}
+
+// applyBarrier sets the end offsets of b, and adds its new partitions to the topics.
+func (a *attempt) applyBarrier(b *barrier) error {
+	for index, t := range a.topics {
+		listed := b.topics[index]
+		if err := checkIdentity(t, listed.id, len(listed.endOffsets)); err != nil {
+			return err
+		}
+		if index == len(a.Mapping.Tables) && len(listed.endOffsets) != 1 {
+			return fmt.Errorf("topic %s has %d partitions; it needs exactly 1, which gives the order of the transactions",
+				t.name, len(listed.endOffsets))
+		}
+		if err := a.addPartitions(t, listed); err != nil {
+			return err
+		}
+		for partitionIndex, p := range t.partitions {
+			p.endOffset = listed.endOffsets[partitionIndex]
+		}
+	}
+	a.barrierTime = b.time
+	return nil
+}
+
+func (a *attempt) addPartitions(t *topic, listed listedTopic) error {
+	isNewTopic := len(t.partitions) == 0
+	for index := len(t.partitions); index < len(listed.endOffsets); index++ {
+		startOffset := listed.startOffsets[index]
+		switch {
+		case startOffset == 0:
+		case a.Mapping.GetTransactionTopic() != "":
+			return fmt.Errorf("topic %s, partition %d has lost its records before offset %d, so it may lack rows; let "+
+				"the connector write a snapshot to new topics", t.name, index, startOffset)
+		case !isNewTopic:
+			return newLossError(t, index, 0, startOffset)
+		default:
+			a.Logger.Warn("reading a partition whose first records were deleted",
+				"topic", t.name, "partition", index, "start_offset", startOffset)
+		}
+		t.id = listed.id
+		t.addPartition(position{offset: startOffset, leaderEpoch: -1})
+	}
+	return nil
+}
+
+// startPartitions makes the client fetch the partitions that it does not fetch yet. b is the latest barrier.
+func (a *attempt) startPartitions(b *barrier) {
+	offsets := map[string]map[int32]kgo.Offset{}
+	for index, t := range a.topics {
+		for _, p := range t.partitions[a.startedCounts[index]:] {
+			if offsets[t.name] == nil {
+				offsets[t.name] = map[int32]kgo.Offset{}
+			}
+			offsets[t.name][p.index] = kgo.NoResetOffset().At(p.committed.offset).WithEpoch(p.committed.leaderEpoch)
+			if mayBeAdded := t.hasEvents && p.committed.offset == 0; mayBeAdded {
+				p.predecessorEnds = slices.Clone(b.topics[index].endOffsets[:p.index])
+			}
+			a.partitions = append(a.partitions, p)
+		}
+		a.startedCounts[index] = len(t.partitions)
+	}
+	if len(offsets) > 0 {
+		a.client.AddConsumePartitions(offsets)
+	}
+}
+
+// The records that wait for other partitions share maxQueuedBytes, but each partition may have minPartitionBytes.
+const (
+	maxQueuedBytes    = 128 << 20
+	minPartitionBytes = 1 << 20
+)
+
+// limitQueues pauses the partitions whose queues are full, and resumes those whose queues are half empty.
+func (a *attempt) limitQueues() {
+	maxBytes := max(maxQueuedBytes/max(len(a.partitions), 1), minPartitionBytes)
+	for _, p := range a.partitions {
+		switch {
+		case !p.isPaused && p.queuedBytes > maxBytes:
+			p.isPaused = true
+			a.client.PauseFetchPartitions(map[string][]int32{p.topic.name: {p.index}})
+		case p.isPaused && p.queuedBytes <= maxBytes/2:
+			p.isPaused = false
+			a.client.ResumeFetchPartitions(map[string][]int32{p.topic.name: {p.index}})
+		}
+	}
+}

@@ -1,0 +1,257 @@
+package kafka
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+)
+
+const (
+	tableCount     = 2
+	partitionCount = 3
+	rowCount       = 6
+	// logQueue is the index of the transaction topic's partition among the queues of a connectorModel.
+	logQueue = tableCount * partitionCount
+)
+
+// tableState maps the id of each row to its value.
+type tableState map[string]string
+
+// outgoing is a record for the partition at queueIndex.
+type outgoing struct {
+	queueIndex int
+	change     change
+}
+
+// connectorModel is a database with Debezium's connector, which crashes, and the partitions that it writes.
+type connectorModel struct {
+	random *rand.Rand
+	// states has the database's state at each position of a commit or snapshot.
+	states         map[uint64]tableState
+	position       uint64
+	previousCommit uint64
+	// sequence has the records since the connector's saved offset.
+	sequence []outgoing
+	// partitions has what the brokers have.
+	partitions [logQueue + 1][]change
+}
+
+func newEvents(id, value string) []*genpinv1.Event {
+	return []*genpinv1.Event{{Change: &genpinv1.Event_PutKey{PutKey: &genpinv1.PutKey{Value: id, EntityId: value}}}}
+}
+
+// applyEvents takes an empty value for a delete.
+func (s tableState) applyEvents(events []*genpinv1.Event) {
+	for _, event := range events {
+		if put := event.GetPutKey(); put.EntityId == "" {
+			delete(s, put.Value)
+		} else {
+			s[put.Value] = put.EntityId
+		}
+	}
+}
+
+// commit adds a transaction. Its changes go to any partition, as after a topic has grown.
+func (m *connectorModel) commit(changeCount int, hasEnd bool) {
+	state := maps.Clone(m.states[m.position])
+	m.position += 2
+	id := strconv.FormatUint(m.position, 10)
+	begin := change{kind: beginKind, transactionID: id, logPosition: m.position - 1}
+	m.sequence = append(m.sequence, outgoing{logQueue, begin})
+	commitTime := time.UnixMilli(int64(m.position))
+	counts := make([]int64, tableCount)
+	for index := range changeCount {
+		tableIndex := m.random.IntN(tableCount)
+		counts[tableIndex]++
+		value := []string{"", fmt.Sprint(id, ".", index)}[m.random.IntN(2)]
+		events := newEvents(fmt.Sprint(tableIndex, "-", m.random.IntN(rowCount)), value)
+		state.applyEvents(events)
+		m.sequence = append(m.sequence, outgoing{tableIndex*partitionCount + m.random.IntN(partitionCount), change{
+			kind: transactionKind, transactionID: id, previousCommit: m.previousCommit, number: counts[tableIndex],
+			logPosition: m.position - 1, commitTime: commitTime, events: events,
+		}})
+	}
+	if hasEnd {
+		end := change{kind: endKind, transactionID: id, logPosition: m.position, changeCounts: counts, commitTime: commitTime}
+		m.sequence = append(m.sequence, outgoing{logQueue, end})
+	}
+	m.states[m.position] = state
+	m.previousCommit = m.position
+}
+
+// takeSnapshot is the start of a connector without offsets. Each table has at least one row, so that it shows.
+func (m *connectorModel) takeSnapshot() {
+	state := tableState{}
+	m.position += 2
+	m.previousCommit = 0
+	m.sequence = nil
+	for tableIndex := range tableCount {
+		for row := m.random.IntN(rowCount); row >= 0; row-- {
+			events := newEvents(fmt.Sprint(tableIndex, "-", row), fmt.Sprint("snapshot ", m.position))
+			state.applyEvents(events)
+			m.sequence = append(m.sequence, outgoing{tableIndex*partitionCount + m.random.IntN(partitionCount), change{
+				kind: snapshotKind, logPosition: m.position, hasSuccessor: row > 0, isLast: row == 0, events: events,
+			}})
+		}
+	}
+	m.states[m.position] = state
+}
+
+// write gives each partition a prefix of its records in m.sequence, which has at least those before minCount.
+func (m *connectorModel) write(minCount int) {
+	var limits [logQueue + 1]int
+	for index := range limits {
+		limits[index] = minCount + m.random.IntN(len(m.sequence)-minCount+1)
+	}
+	for index, record := range m.sequence {
+		if queue := &m.partitions[record.queueIndex]; index < limits[record.queueIndex] {
+			record.change.next.offset = int64(len(*queue) + 1)
+			*queue = append(*queue, record.change)
+		}
+	}
+}
+
+// consumerModel is the part of an attempt that runs a sequencer, and the stream that it writes.
+type consumerModel struct {
+	t      *testing.T
+	source *connectorModel
+	// The saved state.
+	state     tableState
+	positions sourcePositions
+	offsets   [logQueue + 1]int64
+
+	sequencer   *transactionSequencer
+	partitions  []*partition
+	unit        tableState
+	barrierTime time.Time
+}
+
+func (c *consumerModel) restart(newestSnapshot uint64) {
+	topics := make([]*topic, tableCount+1)
+	c.partitions = nil
+	for index, offset := range c.offsets {
+		if index%partitionCount == 0 {
+			topics[index/partitionCount] = &topic{}
+		}
+		t := topics[index/partitionCount]
+		t.addPartition(position{offset: offset})
+		c.partitions = append(c.partitions, t.partitions[index%partitionCount])
+	}
+	c.sequencer = newTransactionSequencer(topics[:tableCount], c.partitions[logQueue], c.positions, newestSnapshot)
+	c.unit = maps.Clone(c.state)
+	if c.sequencer.snapshot != nil {
+		clear(c.unit)
+	}
+	c.listBarrier()
+}
+
+func (c *consumerModel) listBarrier() {
+	c.barrierTime = c.barrierTime.Add(snapshotQuietPeriod / 2)
+	for index, p := range c.partitions {
+		p.endOffset = int64(len(c.source.partitions[index]))
+	}
+}
+
+// advance lets one random thing happen, and checks each unit that follows.
+func (c *consumerModel) advance(canCrash bool) {
+	random := c.source.random
+	index := random.IntN(len(c.partitions))
+	p := c.partitions[index]
+	switch unread := c.source.partitions[index][p.fetchedOffset:]; {
+	case canCrash && random.IntN(100) == 0:
+		c.restart(0)
+	case random.IntN(4) == 0:
+		c.listBarrier()
+	case len(unread) > 0:
+		changes := append([]change(nil), unread[:1+random.IntN(min(len(unread), 4))]...)
+		c.sequencer.observeChanges(changes)
+		p.push(changes)
+	}
+	for {
+		switch next := c.sequencer.getNextStep(c.barrierTime); next.kind {
+		case waitStep:
+			return
+		case applyStep:
+			c.unit.applyEvents(next.change.events)
+		case commitStep:
+			require.Greater(c.t, c.sequencer.positions.Applied, c.positions.Applied)
+			c.positions = c.sequencer.positions
+			c.state = maps.Clone(c.unit)
+			require.Equal(c.t, c.source.states[c.positions.Applied], c.state, "at position %d", c.positions.Applied)
+			for index, p := range c.partitions {
+				c.offsets[index] = p.consumed.offset
+			}
+		case restartStep:
+			c.restart(c.sequencer.newestSnapshot)
+		case stopStep:
+			require.NoError(c.t, next.err)
+		}
+	}
+}
+
+func TestEachUnitIsOneCommitThroughRepetitionsLostEndsAndSnapshots(t *testing.T) {
+	for seed := range uint64(2000) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			source := &connectorModel{random: random, states: map[uint64]tableState{0: {}}}
+			consumer := &consumerModel{t: t, source: source, state: tableState{}}
+			consumer.restart(0)
+			for round := range 12 {
+				// The sequencer takes a snapshot for whole after a quiet period, so it is written before any later record.
+				if round == 0 && seed%2 == 0 || random.IntN(8) == 0 {
+					source.takeSnapshot()
+					if isInterrupted := random.IntN(2) == 0; isInterrupted {
+						source.write(0)
+						source.takeSnapshot()
+					}
+					source.write(len(source.sequence))
+					source.sequence = nil
+				}
+				for range 1 + random.IntN(4) {
+					source.commit(random.IntN(6), true)
+				}
+				savedCount := random.IntN(len(source.sequence) + 1)
+				if isEndLost := random.IntN(6) == 0; isEndLost {
+					source.commit(random.IntN(6), false)
+					savedCount = len(source.sequence)
+				}
+				source.write(savedCount)
+				source.sequence = source.sequence[savedCount:]
+				for range random.IntN(60) {
+					consumer.advance(true)
+				}
+			}
+			target := source.position
+			for stepCount := 0; consumer.positions.Applied <= target; stepCount++ {
+				if stepCount == 20_000 {
+					t.Fatal(consumer.sequencer.describeWait())
+				}
+				if stepCount%20 == 0 {
+					source.commit(0, true)
+					source.write(len(source.sequence))
+					source.sequence = nil
+				}
+				consumer.advance(false)
+			}
+		})
+	}
+}
+
+func TestEndProvesOnlyMarkersFromBeforeItsRecordAndItsCommit(t *testing.T) {
+	markerTime := time.Unix(1000, 0)
+	marked := &barrier{time: markerTime, topics: []listedTopic{{endOffsets: []int64{5}}}}
+	isProven := func(offset int64, commitTime time.Time) bool {
+		s := &transactionSequencer{lastEnd: &change{next: position{offset: offset + 1}, commitTime: commitTime}}
+		return s.isProven(marked)
+	}
+	require.True(t, isProven(5, markerTime.Add(time.Millisecond)))
+	require.False(t, isProven(5, markerTime.Add(-time.Minute)), "the connector is behind")
+	require.False(t, isProven(4, markerTime.Add(time.Hour)), "the connector has stopped, and the source's clock is ahead")
+}

@@ -1,0 +1,141 @@
+// Package record converts JSON and Avro records to the rows that package mapping takes.
+//
+// A Decoder brings every record into one form: JSON as Kafka Connect writes it, with an optional Schema. A Mapper
+// converts the fields of such an object to the texts that PostgreSQL has for the same values, and gives its events.
+// The mappers of all goroutines share a Catalog, which adds new fields to the cluster's schema.
+//
+// Invariants:
+//   - An error that a record's own bytes cause is an InvalidError. Any other error concerns every record.
+//   - Errors name fields, but never quote a value.
+package record
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
+)
+
+// InvalidError says why one record cannot be used.
+type InvalidError struct{ Cause string }
+
+func (e *InvalidError) Error() string { return e.Cause }
+
+// NewInvalidError returns an *InvalidError with a formatted cause.
+func NewInvalidError(format string, arguments ...any) error {
+	return &InvalidError{Cause: fmt.Sprintf(format, arguments...)}
+}
+
+// Schema is the type of a value. A nil Schema stands for a value whose JSON alone shows its type.
+type Schema struct {
+	kind mapping.Kind
+	// convert is nil if the JSON value needs no conversion.
+	convert converter
+	// fields is set for a struct, and element for an array.
+	fields  map[string]*Schema
+	element *Schema
+	// defaults has the JSON of the default of each field of a struct that has one.
+	defaults map[string]string
+	// hasNestedConversion is true if a field or an element, at any depth, has a converter.
+	hasNestedConversion bool
+	// lacksPlaceholder is true for an array that Debezium sends as null when its value is unavailable.
+	lacksPlaceholder bool
+}
+
+// GetField returns the schema of a struct's field, or nil. s may be nil.
+func (s *Schema) GetField(name string) *Schema {
+	if s == nil {
+		return nil
+	}
+	return s.fields[name]
+}
+
+// HasDefaultValue reports whether field has the default that s, which may be nil, gives for it.
+func (s *Schema) HasDefaultValue(field Field) bool {
+	return s != nil && s.defaults[string(field.Name)] == string(field.Value)
+}
+
+// LacksPlaceholder reports whether Debezium sends null for an unavailable value of this type. s may be nil.
+func (s *Schema) LacksPlaceholder() bool { return s != nil && s.lacksPlaceholder }
+
+func (s *Schema) needsConversion() bool {
+	return s != nil && (s.convert != nil || s.hasNestedConversion)
+}
+
+func (s *Schema) addField(name string, field *Schema) {
+	s.fields[name] = field
+	s.hasNestedConversion = s.hasNestedConversion || field.needsConversion()
+}
+
+func newStructSchema() *Schema {
+	return &Schema{kind: mapping.JSON, fields: map[string]*Schema{}, defaults: map[string]string{}}
+}
+
+func newArraySchema(element *Schema) *Schema {
+	hasPlaceholder := element == nil || element.kind == mapping.Text || element.kind == mapping.Integer
+	return &Schema{
+		kind: mapping.JSON, element: element, hasNestedConversion: element.needsConversion(),
+		lacksPlaceholder: !hasPlaceholder,
+	}
+}
+
+// schemaByPrimitive has the primitive types of Kafka Connect's JSON and of Avro.
+var schemaByPrimitive = map[string]*Schema{
+	"boolean": {kind: mapping.Bool},
+	"int8":    {kind: mapping.Integer},
+	"int16":   {kind: mapping.Integer},
+	"int32":   {kind: mapping.Integer},
+	"int64":   {kind: mapping.Integer},
+	"int":     {kind: mapping.Integer},
+	"long":    {kind: mapping.Integer},
+	"float":   {kind: mapping.Float32},
+	"double":  {kind: mapping.Float64},
+	"string":  {kind: mapping.Text},
+	"enum":    {kind: mapping.Text},
+	"bytes":   {kind: mapping.Text, convert: convertBytes},
+	"fixed":   {kind: mapping.Text, convert: convertBytes},
+}
+
+// connectSchema is a schema as Kafka Connect's JsonConverter writes it.
+type connectSchema struct {
+	Type       string            `json:"type"`
+	Name       string            `json:"name"`
+	Field      string            `json:"field"`
+	Default    jsontext.Value    `json:"default"`
+	Parameters map[string]string `json:"parameters"`
+	Fields     []connectSchema   `json:"fields"`
+	Items      *connectSchema    `json:"items"`
+}
+
+func parseConnectSchema(text []byte) (*Schema, error) {
+	var parsed *connectSchema
+	if json.Unmarshal(text, &parsed) != nil {
+		return nil, NewInvalidError(`the field "schema" is not a schema of Kafka Connect`)
+	}
+	return parsed.toSchema(), nil
+}
+
+func (c *connectSchema) toSchema() *Schema {
+	if c == nil {
+		return nil
+	}
+	scale, _ := strconv.Atoi(c.Parameters["scale"]) // Only a decimal has one.
+	if logical := findLogicalSchema(c.Name, scale); logical != nil {
+		return logical
+	}
+	switch c.Type {
+	case "struct":
+		converted := newStructSchema()
+		for index := range c.Fields {
+			converted.addField(c.Fields[index].Field, c.Fields[index].toSchema())
+			converted.defaults[c.Fields[index].Field] = string(c.Fields[index].Default)
+		}
+		return converted
+	case "array":
+		return newArraySchema(c.Items.toSchema())
+	}
+	return schemaByPrimitive[c.Type]
+}

@@ -1,0 +1,72 @@
+# Capture from Kafka and Debezium
+
+## Problem
+
+Usage features came from Kafka through a handwritten bridge of 10,500 events/s, without offsets in the stream, and without
+a lag. Debezium's topics need more: a transaction is spread over topics, delivered at least once, and must become visible whole.
+The facts below are from Debezium 3.7.1's source (`TransactionMonitor`, `PostgresTransactionMonitor`, `WalPositionLocator`,
+`PostgresStreamingChangeEventSource`, `RelationalSnapshotChangeEventSource`), and the test runs that version.
+
+## Assembling transactions
+
+| Option | Verdict |
+|---|---|
+| Buffer records by transaction id until the count is complete | Memory grows with the largest transaction. A repeated record completes the count too early, unless every record is remembered. |
+| Drop records whose `lsn` is not above the last | Loses data: change positions are not ordered across transactions. |
+| Apply repetitions too, since puts are idempotent | Wrong with two partitions: `a b c` and the repeated `b` are applied when the other partition completes the count. |
+| **Leave records in Kafka, and take each table's next `data_collection_order` from the heads of its partitions** | Chosen. Any size streams into a staged transaction, and the order within a table holds across partitions, which a unique key that moves between rows needs. |
+
+A repeated change is recognized by `source.sequence[0]`, the previous commit, against the position in the last applied END.
+Other connectors have no such pair, so they need `independent_records`.
+
+The connector sends a heartbeat with the commit's offset *before* the END. If that offset is saved and the END is not, the END
+never comes. The sequencer takes such a transaction's records below a barrier into the next unit.
+
+A seeded model (crashes at any prefix of each partition, lost ENDs, interrupted snapshots, restarts of capture) found three
+mistakes of the first version in 11 of 2,000 seeds, none of which the run with the real connector had shown:
+- The first transaction after a *second* snapshot has no previous commit, so it looked repeated. It was dropped, and an earlier
+  transaction then saved the offset behind it. Only its commit time tells it apart.
+- A stop was reported before the barrier that would have shown the newer snapshot.
+- The list of unended transactions was not in a snapshot's checkpoint (found while fixing the first).
+
+## Snapshots
+
+A connector that is killed before its first offset flush, by default for 60 s, takes a second snapshot, and no record tells of
+the rows deleted in between. So a snapshot must replace everything, with the sweeper of PostgreSQL's copies. The sequencer skips
+to the newest snapshot that it sees. That also ends every stop: the operator resets the connector's offsets.
+
+Debezium marks a table's last record, but not that of each partition, and a first table with one row gets only `first`.
+
+| How a snapshot ends | Verdict |
+|---|---|
+| At `last` | It may be in an unmapped topic, and says nothing about other partitions. |
+| At the first END and a barrier after it | The producer sends one batch of each partition in a request, so an END passes up to 32 MB of a snapshot's backlog. |
+| Row counts from Debezium's notifications | Exact only with a set of all keys, because retries repeat records; another topic and setting. Not built. |
+| **Each table's last record, then a second without records, then another record in the transaction topic** | Chosen. Exact for topics with one partition. Otherwise one partition's leader would have to accept listings but not writes for that long. A late record is logged and applied. |
+
+## Lag
+
+For plain topics, a marker is proven by the high watermarks that were listed after it. The last stable offset would hide an
+acknowledged record behind another producer's hanging transaction.
+
+For Debezium, Kafka's end says nothing about a dead connector. Its heartbeat topic does not either: it has the connector's
+time, also while that is an hour behind. Only a transaction that went through the WAL does, so `heartbeat.action.query` commits a
+logical message, which needs no table. Its END proves a marker by the database's clock. A clock that is ahead could
+prove too much, so the END must also have been written after the marker's barrier.
+
+franz-go passes the empty batch that compaction leaves at a partition's end without telling. A partition that stays below its end
+for a second is therefore probed with one fetch of our own. A fetch loop of our own would have had to follow leaders and epochs.
+
+## Types without a catalog
+
+Every format becomes JSON as Kafka Connect writes it, with an optional schema, and then PostgreSQL's text, so the one conversion
+applies. A binding for each combination of fields and nulls would have meant 2^50 bindings. Instead a table's columns only grow,
+each row sets their kinds, and a feature keeps the type that the cluster's schema has.
+
+Records always put all their items, also those that an update leaves unchanged. Otherwise a mark from a TOAST placeholder would
+have outlasted `REPLICA IDENTITY FULL`.
+
+## Recovery without flags
+
+`--skip-lost-records` would stay in a unit file, and make every later loss silent. Deleting the stream is one deliberate act, and
+needed no new mechanism.

@@ -1,0 +1,113 @@
+package kafka_test
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	envelopeTables = `
+tables:
+  - table: usage
+    topic: usage
+    features: [{group: NAME, id: "NAME-{id}", columns: [note]}]
+`
+	transactionalMapping = "max_source_lag: 1s\ndebezium: {topic_prefix: shop}" + envelopeTables
+	independentMapping   = "debezium: {topic_prefix: shop, independent_records: true}" + envelopeTables
+	unavailable          = `"__debezium_unavailable_value"`
+)
+
+// formatEnvelope returns a change of the table usage. sourceFields and otherFields begin with a comma, or are empty.
+func formatEnvelope(operation, before, after, sourceFields, otherFields string) string {
+	return fmt.Sprintf(`{"before": %s, "after": %s, "op": %q, `+
+		`"source": {"connector": "postgresql", "schema": "public", "table": "usage"%s}%s}`,
+		before, after, operation, sourceFields, otherFields)
+}
+
+func (f *fixture) produceChange(id int, operation, before, after string) {
+	f.produce(fmt.Sprintf(`{"id": %d}`, id), formatEnvelope(operation, before, after, "", ""))
+}
+
+func testIndependentEnvelopes(t *testing.T, f *fixture) {
+	for id := range 4 {
+		f.produceChange(id, "r", "null", fmt.Sprintf(`{"id": %d, "note": "old"}`, id))
+	}
+	capture := f.start(independentMapping, nil)
+	f.requireFeatures("0", map[string]any{"note": "old"})
+	f.produceChange(0, "u", `{"id": 0, "note": "old"}`, `{"id": 0, "note": `+unavailable+`}`)
+	f.produceChange(1, "u", "null", `{"id": 1, "note": `+unavailable+`}`)
+	f.produceChange(2, "d", `{"id": 2, "note": null}`, "null")
+	// Compaction has removed the delete before this tombstone.
+	f.produce(`{"id": 3}`, "")
+	f.requireFeatures("0", map[string]any{"note": "old"})
+	f.requireInvalid("1", "unchanged TOAST value")
+	f.requireFeatures("2", nil)
+	f.requireFeatures("3", nil)
+	f.produceChange(1, "u", `{"id": 1, "note": "old"}`, `{"id": 1, "note": "old"}`)
+	f.requireFeatures("1", map[string]any{"note": "old"})
+	f.produceChange(0, "t", "null", "null")
+	capture.waitForOutput(t, "capture has stopped", "the table was truncated")
+}
+
+func testMissingMetadata(t *testing.T, f *fixture) {
+	f.produceChange(1, "c", "null", `{"id": 1, "note": "old"}`)
+	f.start(usageMapping, nil).requireFailure(t, "has Debezium's envelope", "independent_records")
+	f.start(transactionalMapping, nil).requireFailure(t, "shop.transaction does not exist", "provide.transaction.metadata")
+	require.NoError(t, f.broker.CreateTopic("shop.transaction", 2, nil))
+	f.start(transactionalMapping, nil).requireFailure(t, "it needs exactly 1")
+	require.NoError(t, f.broker.DeleteTopic("shop.transaction"))
+	require.NoError(t, f.broker.CreateTopic("shop.transaction", 1, nil))
+	f.start(transactionalMapping, nil).requireFailure(t, "offset 0: the record has no transaction metadata")
+	_, err := f.client.GetStream(t.Context(), f.name)
+	require.Error(t, err, "a stream without items must not stay, and fail reads")
+}
+
+func testStopAndSnapshot(t *testing.T, f *fixture) {
+	require.NoError(t, f.broker.CreateTopic("shop.transaction", 1, nil))
+	// mutex guards position, the end of the source's log.
+	var mutex sync.Mutex
+	position := 100
+	produceSnapshot := func(id int) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		position++
+		source := fmt.Sprintf(`, "snapshot": "last", "lsn": %d`, position)
+		f.produce("", formatEnvelope("r", "null", fmt.Sprintf(`{"id": %d, "note": "read"}`, id), source, ""))
+	}
+	startHeartbeats := func() (stop func()) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var heartbeats sync.WaitGroup
+		heartbeats.Go(func() {
+			for wait.Sleep(ctx, 100*time.Millisecond) == nil {
+				mutex.Lock()
+				position++
+				end := fmt.Appendf(nil, `{"status": "END", "id": "%[1]d:%[1]d", "ts_ms": %d}`, position, time.Now().UnixMilli())
+				f.producer.ProduceSync(ctx, &kgo.Record{Topic: "shop.transaction", Value: end})
+				mutex.Unlock()
+			}
+		})
+		return func() { cancel(); heartbeats.Wait() }
+	}
+	produceSnapshot(1)
+	stopHeartbeats := startHeartbeats()
+	capture := f.start(transactionalMapping, nil, "--replace-existing-items")
+	f.requireFeatures("1", map[string]any{"note": "read"})
+	stopHeartbeats()
+	f.waitForLag("heartbeat.action.query")
+
+	defer startHeartbeats()()
+	f.produce("", formatEnvelope("r", "null", `{"id": 3}`, `, "snapshot": "incremental"`, ""))
+	capture.waitForOutput(t, "capture has stopped", "incremental or blocking snapshot")
+	f.waitForLag("stopped: ")
+	produceSnapshot(2)
+	f.requireFeatures("2", map[string]any{"note": "read"})
+	f.requireFeatures("1", nil)
+}
