@@ -47,7 +47,8 @@ func newSplitCommand() *cobra.Command {
 			verb = "would have"
 		}
 		err = printResult(invocation.command, response, func(writer io.Writer, response *genpinv1.SplitShardsResponse) {
-			fmt.Fprintf(writer, "The %s store %s %d shards.\n", apierror.GetStoreName(response.Store), verb, response.ShardCount)
+			fmt.Fprintf(writer, "The %s store %s %d shards. Leave shard_count in the cluster file as it is.\n",
+				apierror.GetStoreName(response.Store), verb, response.ShardCount)
 		})
 		if err != nil || request.DryRun || *skipsWaiting {
 			return err
@@ -56,7 +57,8 @@ func newSplitCommand() *cobra.Command {
 	})
 }
 
-// chooseShardCount returns the store's number of shards if a host has yet to divide some, and otherwise twice that.
+// chooseShardCount returns the store's number of shards if a host has yet to divide some, and otherwise twice that. The
+// coordinators refuse the latter if a host that has not reported turns out to be in the middle of a split.
 func chooseShardCount(invocation *invocation, store genpinv1.Store) (uint32, error) {
 	for range maxLackingPolls {
 		status, err := callWithTimeout(invocation, invocation.client.GetStatusWithoutCheckpoints)
@@ -65,23 +67,17 @@ func chooseShardCount(invocation *invocation, store genpinv1.Store) (uint32, err
 		}
 		leader := status.FindLeader()
 		shardCount := leader.FindStoreShards(store).GetShardCount()
-		progress := measureSplit(leader, store)
-		if len(progress.undivided) > 0 {
+		switch {
+		case len(measureSplit(leader, store).undivided) > 0:
 			return shardCount, nil
-		}
-		// A host that does not report may be in the middle of a split, which must not be taken for a finished one.
-		if shardCount > 0 && len(progress.silentHosts) == 0 {
+		case shardCount > 0 && !leader.Publication.GetIsAwaitingReports():
 			return 2 * shardCount, nil
 		}
 		if err := wait.Sleep(invocation.command.Context(), movePollInterval); err != nil {
 			return 0, err
 		}
 	}
-	status, err := callWithTimeout(invocation, invocation.client.GetStatusWithoutCheckpoints)
-	if silentHosts := measureSplit(status.FindLeader(), store).silentHosts; len(silentHosts) > 0 {
-		return 0, fmt.Errorf("host %s does not report; start it or drain it before a split", silentHosts[0])
-	}
-	return 0, errors.Join(errors.New("no coordinator leader has named the number of shards; check \"genpin status\""), err)
+	return 0, errors.New("no coordinator leader has named the number of shards; check \"genpin status\"")
 }
 
 // splitProgress is what the hosts of one store have left to do.
