@@ -25,6 +25,18 @@ Raft sends one copy to each site's outbox node, and hosts now prefer that node. 
 follower's site, and 0.67 the leaders', as appends from the other two. A site without an outbox node gets each shard once for
 each of its replicas there. A gateway's fetch of a schema also chose a random host, and so crossed sites; an audit showed that.
 
+For a read-only site with several replicas:
+
+| Option | Verdict |
+|---|---|
+| Hosts subscribe to a sibling | A host would have to keep a log, and repeat the outbox's rules for trims and discarded generations |
+| A relay process that caches subscriptions | The same, and hosts with different shards share nothing |
+| **An outbox node that never votes** | Chosen. Every member of a view that does not vote is already a Raft learner, and hosts already prefer their site's node |
+
+Such an **observer** is a state in the view. It never changes into another, so it needs no two versions and no argument about quorums. `View.ListMembers` leaves observers out, so code that has
+not heard of them counts majorities, leaders and recoveries without them; only the subscriptions, the replication links and the lists for operators ask for all. Simulated, with two replicas at the site and a
+small log, 2.09 copies entered it without an observer and 1.25 with one, including the constant. Coordinators cannot be observers, so each host of such a site still sends its own reports.
+
 ## Reports go through the site's coordinator
 
 | Option | Verdict |

@@ -42,6 +42,7 @@ type memberOptions struct {
 	contacts   []string
 	timeout    time.Duration
 	skipsWait  bool
+	isObserver bool
 	// added has the flags that describe a new node.
 	added cluster.Node
 }
@@ -64,6 +65,8 @@ votes once it has caught up. If FILE lists NAME, the flags default to that entry
 	}, (*memberOptions).planAddition)
 	add.Flags().StringVar((*string)(&addOptions.added.Role), "role", "", "outbox, coordinator or gateway")
 	add.Flags().IntVar(&addOptions.added.Set, "set", 0, "the set of an outbox node")
+	add.Flags().BoolVar(&addOptions.isObserver, "observer", false,
+		"the outbox node never votes, and only passes the log on to the store hosts of its site")
 	remove, _ := newMemberSubcommand(&cobra.Command{
 		Use:   "remove NAME --config FILE",
 		Short: "Remove a member, and wait until it may be stopped",
@@ -167,6 +170,8 @@ func (o *memberOptions) planAddition(config *cluster.Config, _ membership.Cluste
 		return memberPlan{}, fmt.Errorf("--role is %q, expected outbox, coordinator or gateway", added.Role)
 	case added.Set != 0 && added.Role != cluster.RoleOutbox:
 		return memberPlan{}, errors.New("--set applies only to an outbox node")
+	case o.isObserver && added.Role != cluster.RoleOutbox:
+		return memberPlan{}, errors.New("--observer applies only to an outbox node")
 	case added.Set < 0 || added.Set >= len(config.Outbox.Sets):
 		return memberPlan{}, fmt.Errorf("--set is %d, expected 0 to %d", added.Set, len(config.Outbox.Sets)-1)
 	}
@@ -174,6 +179,9 @@ func (o *memberOptions) planAddition(config *cluster.Config, _ membership.Cluste
 	plan.change.IsGateway = added.Role == cluster.RoleGateway
 	var err error
 	plan.change.Add, err = o.describeAddedMember(config, names[0], "")
+	if o.isObserver {
+		plan.change.Add.State = membership.StateObserving
+	}
 	return plan, err
 }
 
@@ -227,7 +235,7 @@ func listMemberRows(members membership.Cluster) (rows []memberRow) {
 		}
 	}
 	for set, view := range members.OutboxSets {
-		addRows(cluster.RoleOutbox, &set, view, view.ListMembers())
+		addRows(cluster.RoleOutbox, &set, view, view.ListAllMembers())
 	}
 	addRows(cluster.RoleCoordinator, nil, members.Coordinators, members.Coordinators.ListMembers())
 	addRows(cluster.RoleGateway, nil, membership.View{}, members.ListGateways())

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,7 +11,8 @@ import (
 
 // Change adds a member, removes one, or does both, which replaces the removed one. Repeating it has no effect.
 type Change struct {
-	// Add is ignored if it has no name. Its ID, State and SuccessorID are always ignored.
+	// Add is ignored if it has no name. Its ID and SuccessorID are always ignored, and so is any State but StateObserving.
+	// The successor of an observer is one too.
 	Add Member
 	// Remove is a name, or "".
 	Remove string
@@ -34,9 +36,13 @@ func (v View) Apply(change Change) (View, error) {
 	next.gateways = slices.Clone(v.gateways)
 	added := Member{Name: change.Add.Name, Address: change.Add.Address, Site: change.Add.Site}
 	var err error
-	if change.IsGateway {
+	predecessor := cmp.Or(v.FindByName(change.Remove), v.FindRemoved(change.Remove))
+	switch {
+	case change.IsGateway:
 		err = next.changeGateways(added, change.Remove)
-	} else {
+	case change.Add.IsObserver() || predecessor.IsObserver():
+		err = next.changeObservers(added, predecessor, change.Remove)
+	default:
 		err = next.changeMembers(added, change.Remove)
 	}
 	if err != nil || slices.Equal(next.members, v.members) && slices.Equal(next.gateways, v.gateways) {
@@ -50,6 +56,7 @@ func (v View) Apply(change Change) (View, error) {
 func (v *View) changeMembers(added Member, removedName string) (err error) {
 	var successorID ID
 	if added.Name != "" {
+		added.State = StateJoining
 		if successorID, err = v.addMember(added); err != nil {
 			return err
 		}
@@ -60,7 +67,7 @@ func (v *View) changeMembers(added Member, removedName string) (err error) {
 		}
 	}
 	remainingCount := 0
-	for _, member := range v.members {
+	for _, member := range v.ListMembers() {
 		if member.State != StateLeaving {
 			remainingCount++
 		}
@@ -71,7 +78,28 @@ func (v *View) changeMembers(added Member, removedName string) (err error) {
 	return nil
 }
 
-// addMember also cancels the removal of a leaving member.
+// changeObservers is changeMembers for observers. predecessor is the present or former member named removedName.
+func (v *View) changeObservers(added, predecessor Member, removedName string) error {
+	if removedName != "" && !predecessor.IsObserver() {
+		return fmt.Errorf("an observer can replace only another one, and %q is none", removedName)
+	}
+	if added.Name != "" {
+		added.State = StateObserving
+		if _, err := v.addMember(added); err != nil {
+			return err
+		}
+	}
+	if index := slices.Index(v.members, predecessor); index >= 0 {
+		v.members = slices.Delete(v.members, index, index+1)
+		v.removed = append(v.removed, predecessor)
+	}
+	if count := len(v.members) - v.CountMembers(); count > limits.MaxMemberCount {
+		return fmt.Errorf("the group would have %d observers, expected at most %d", count, limits.MaxMemberCount)
+	}
+	return nil
+}
+
+// addMember also cancels the removal of a leaving member. added has StateJoining or StateObserving.
 func (v *View) addMember(added Member) (ID, error) {
 	isAdded := func(member Member) bool { return member.Name == added.Name }
 	// A cluster file that still has the name overrides the address, so a name keeps its address.
@@ -80,7 +108,12 @@ func (v *View) addMember(added Member) (ID, error) {
 			added.Name, known.Address, added.Address)
 	}
 	if index := slices.IndexFunc(v.members, isAdded); index >= 0 {
-		if existing := &v.members[index]; existing.State == StateLeaving {
+		existing := &v.members[index]
+		if existing.IsObserver() != added.IsObserver() {
+			return 0, fmt.Errorf("%q is %s, and a member cannot become an observer or the reverse; add a node with another name",
+				added.Name, existing.State)
+		}
+		if existing.State == StateLeaving {
 			existing.State = StateJoining
 			existing.SuccessorID = 0
 		}
@@ -93,7 +126,6 @@ func (v *View) addMember(added Member) (ID, error) {
 	for added.ID = v.lastID%MaxID + 1; v.FindByID(added.ID).ID != 0; {
 		added.ID = added.ID%MaxID + 1
 	}
-	added.State = StateJoining
 	v.lastID = added.ID
 	v.members = append(v.members, added)
 	v.removed = slices.DeleteFunc(v.removed, func(member Member) bool { return isAdded(member) || member.ID == added.ID })
@@ -148,7 +180,7 @@ func (v View) CompleteChanges(isComplete func(Member) bool) View {
 	next.removed = slices.Clone(v.removed)
 	for _, member := range v.members {
 		switch {
-		case member.State == StateActive || !isComplete(member):
+		case !member.State.IsChanging() || !isComplete(member):
 			next.members = append(next.members, member)
 		case member.State == StateJoining:
 			member.State = StateActive

@@ -87,3 +87,27 @@ func TestChangedGatewaysOverrideTheClusterFile(t *testing.T) {
 	require.Equal(t, []Member{{Name: "kept"}, {Name: "moved", Address: "b:1"}}, members.ListGateways())
 	require.True(t, members.IsRemovedGateway("gone"))
 }
+
+func TestObserverIsAddedReplacedAndRemovedInOneVersionEach(t *testing.T) {
+	observer := Member{Name: "o", Address: "o:1", State: StateObserving}
+	view, err := newTestView(t, "a").Apply(Change{Add: observer, HistoryID: 7})
+	require.NoError(t, err)
+	require.False(t, view.IsChanging())
+	require.Equal(t, view, completeAll(view))
+	require.Equal(t, []string{"a"}, view.ListNames())
+	require.Equal(t, []ID{1, 2}, view.ListIDs())
+	for expected, change := range map[string]Change{
+		`"o" is observing`:     {Add: Member{Name: "o", Address: "o:1"}},
+		`"a" is active`:        {Add: Member{Name: "a", Address: "a:1", State: StateObserving}},
+		`and "a" is none`:      {Add: Member{Name: "p", State: StateObserving}, Remove: "a"},
+		"would have 0 members": {Remove: "a"},
+	} {
+		_, err := view.Apply(change)
+		require.ErrorContains(t, err, expected)
+	}
+	view = applyChange(t, view, "p", "o")
+	require.True(t, view.FindByName("p").IsObserver())
+	view = applyChange(t, view, "", "p")
+	require.Equal(t, view.ListMembers(), view.ListAllMembers())
+	require.EqualValues(t, 4, view.GetVersion())
+}

@@ -38,7 +38,7 @@ func (c Cluster) WithView(index int, view View) Cluster {
 	return c
 }
 
-// ListOutboxMembers returns the members of every outbox set, in set order.
+// ListOutboxMembers returns the members and observers of every outbox set, in set order.
 func (c Cluster) ListOutboxMembers() (members []Member) {
 	for _, set := range c.OutboxSets {
 		members = append(members, set.members...)

@@ -7,6 +7,9 @@
 // A change takes two versions. The first marks members as joining or leaving, and the Raft groups follow it. The second
 // is committed once all of them have: it makes a joining member active, and drops a leaving one. So a view always lists
 // every member that may vote or lead.
+//
+// An outbox set may also have observers, which get its log and never vote. One is added or removed in a single version,
+// and never changes its state, so no quorum and no recovery depends on it. A View lists them only where it says so.
 package membership
 
 import (
@@ -31,7 +34,12 @@ const (
 	StateJoining
 	// StateLeaving means that the member may still vote in some group.
 	StateLeaving
+	// StateObserving means that the member is an observer.
+	StateObserving
 )
+
+// IsChanging reports whether s is StateJoining or StateLeaving.
+func (s State) IsChanging() bool { return s == StateJoining || s == StateLeaving }
 
 func (s State) String() string {
 	switch s {
@@ -39,6 +47,8 @@ func (s State) String() string {
 		return "joining"
 	case StateLeaving:
 		return "leaving"
+	case StateObserving:
+		return "observing"
 	default:
 		return "active"
 	}
@@ -56,6 +66,9 @@ type Member struct {
 	// SuccessorID is the member that replaces a leaving one, or 0.
 	SuccessorID ID
 }
+
+// IsObserver reports whether m has StateObserving.
+func (m Member) IsObserver() bool { return m.State == StateObserving }
 
 // View is one version of a group's members. The zero value has none.
 //
@@ -131,14 +144,17 @@ func (v View) IsInitial() bool { return v.version <= 1 }
 
 // IsChanging reports whether a member is joining or leaving.
 func (v View) IsChanging() bool {
-	return slices.ContainsFunc(v.members, func(member Member) bool { return member.State != StateActive })
+	return slices.ContainsFunc(v.members, func(member Member) bool { return member.State.IsChanging() })
 }
 
 // CountMembers returns the size of the group, including joining and leaving members.
-func (v View) CountMembers() int { return len(v.members) }
+func (v View) CountMembers() int { return len(v.ListMembers()) }
 
 // ListMembers returns the members in the order of NewView. Added members follow.
-func (v View) ListMembers() []Member { return slices.Clone(v.members) }
+func (v View) ListMembers() []Member { return slices.DeleteFunc(v.ListAllMembers(), Member.IsObserver) }
+
+// ListAllMembers is ListMembers with the observers.
+func (v View) ListAllMembers() []Member { return slices.Clone(v.members) }
 
 // ListPreferredMembers returns the members that new work should go to: the active ones, or all if there is none.
 func (v View) ListPreferredMembers() []Member {
@@ -152,7 +168,9 @@ func (v View) ListPreferredMembers() []Member {
 // ListNames returns the names in the order of ListMembers.
 func (v View) ListNames() (names []string) {
 	for _, member := range v.members {
-		names = append(names, member.Name)
+		if !member.IsObserver() {
+			names = append(names, member.Name)
+		}
 	}
 	return names
 }
@@ -162,7 +180,7 @@ func (v View) ListPeerNames(ownName string) []string {
 	return slices.DeleteFunc(v.ListNames(), func(name string) bool { return name == ownName })
 }
 
-// ListIDs returns the ids in ascending order.
+// ListIDs returns the ids in ascending order, with those of the observers.
 func (v View) ListIDs() (ids []ID) {
 	for _, member := range v.members {
 		ids = append(ids, member.ID)
@@ -175,12 +193,12 @@ func (v View) ListIDs() (ids []ID) {
 // the same for all versions of a group, so logs and peers compare it to identify the group.
 func (v View) ListFounders() []string { return slices.Clone(v.founders) }
 
-// FindByName returns the zero Member if the group has no such member.
+// FindByName returns the zero Member if the group has no such member or observer.
 func (v View) FindByName(name string) Member {
 	return findMember(v.members, func(member Member) bool { return member.Name == name })
 }
 
-// FindByID returns the zero Member if the group has no such member.
+// FindByID returns the zero Member if the group has no such member or observer.
 func (v View) FindByID(id ID) Member {
 	return findMember(v.members, func(member Member) bool { return member.ID == id })
 }

@@ -171,7 +171,7 @@ func (d *Dialer) WaitForMembers(ctx context.Context, names ...string) error {
 	following.Go(func() { d.followViews(ctx) })
 	for {
 		members, changed := d.WatchMembers()
-		index := slices.IndexFunc(names, func(name string) bool { return members.FindNode(name).State != membership.StateActive })
+		index := slices.IndexFunc(names, func(name string) bool { return members.FindNode(name).State.IsChanging() })
 		if index < 0 {
 			_ = d.RefreshMembers(ctx) // The change is complete, and a node that does not answer learns of it later.
 			return nil

@@ -114,13 +114,16 @@ func (n *Node) checkChange(members membership.Cluster, change membership.Change)
 		return fmt.Errorf("the coordinators record the gateways, but %s is an outbox node", n.Name)
 	}
 	added := change.Add
+	if added.IsObserver() && n.Spec.Role != cluster.RoleOutbox {
+		return fmt.Errorf("only an outbox node can be an observer, and %q would be none", added.Name)
+	}
 	if added.Name == "" {
 		return nil
 	}
 	if err := n.Config.CheckAddedNode(added.Name, added.Address, added.Site); err != nil {
 		return err
 	}
-	siblings := members.ListViews()[n.getViewIndex()].ListMembers()
+	siblings := members.ListViews()[n.getViewIndex()].ListAllMembers()
 	if change.IsGateway {
 		siblings = members.ListGateways()
 	}

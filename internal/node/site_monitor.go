@@ -115,7 +115,7 @@ func (m *SiteMonitor) isMember() bool {
 	return m.node.Spec.Role.HasRaftGroups()
 }
 
-// listMembers returns the members of all Raft groups.
+// listMembers returns the members and observers of all Raft groups.
 func (m *SiteMonitor) listMembers() []membership.Member {
 	members := m.node.GetMembers()
 	return append(members.ListOutboxMembers(), members.Coordinators.ListMembers()...)
@@ -233,7 +233,7 @@ func (m *SiteMonitor) probeNode(ctx context.Context, target membership.Member) e
 // recordAnswer also sets the node's timeouts by the farthest site with a member. A group needs that one as soon as a
 // nearer member fails.
 func (m *SiteMonitor) recordAnswer(answered *timing.SiteLink, sendTime time.Duration) {
-	members := m.listMembers()
+	members := slices.DeleteFunc(m.listMembers(), membership.Member.IsObserver)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	answered.RecordAnswer(sendTime, m.getTime())

@@ -38,7 +38,7 @@ func planChanges(config *cluster.Config, site string, members membership.Cluster
 			}
 		}
 		var lostNames []string
-		for _, member := range view.ListMembers() {
+		for _, member := range view.ListAllMembers() {
 			if isObsolete(member) {
 				lostNames = append(lostNames, member.Name)
 			}

@@ -8,7 +8,6 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -45,7 +44,7 @@ func (r *rebuild) listPending(ctx context.Context, nodes []*cluster.Node,
 		return nil, []string{err.Error()}
 	}
 	for _, member := range r.dialer.GetMembers().ListNodes() {
-		if member.Site == r.Site && member.State != membership.StateActive {
+		if member.Site == r.Site && member.State.IsChanging() {
 			pending = append(pending, fmt.Sprintf("%s is %s", member.Name, member.State))
 		}
 	}

@@ -112,7 +112,7 @@ func (g *Group) run(ctx context.Context) error {
 		switch {
 		case ctx.Err() != nil:
 			return nil
-		case isCorrupt && g.host.getView().CountMembers() > 1:
+		case isCorrupt && len(g.host.getView().ListPeerNames(hostConfig.Name)) > 0:
 			g.logger.Error("the log is corrupt; copying it from a peer", "error", err)
 			err = quarantineDisk(config)
 		case errors.Is(err, errLogShortened), errors.Is(err, errLogOutdated):

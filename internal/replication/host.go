@@ -83,11 +83,11 @@ func NewHost(config HostConfig) (*Host, error) {
 func validateHostConfig(config HostConfig) error {
 	names := config.Members.ListNames()
 	switch {
-	case !slices.Contains(names, config.Name):
+	case config.Members.FindByName(config.Name).ID == 0:
 		return fmt.Errorf("replication: Name %q is not in Members %q", config.Name, names)
 	case config.FS == nil || config.Directory == "":
 		return errors.New("replication: FS and Directory are required")
-	case len(names) > 1 && (config.Dial == nil || config.Registrar == nil):
+	case len(config.Members.ListIDs()) > 1 && (config.Dial == nil || config.Registrar == nil):
 		return errors.New("replication: Dial and Registrar are required for more than one member")
 	case config.TickInterval < 0:
 		return fmt.Errorf("replication: TickInterval %v is negative", config.TickInterval)

@@ -52,7 +52,8 @@ func (m *member) adoptView(view membership.View) {
 	m.recovery.view = view
 	if m.log.hardState.term == 0 && m.log.terms.getLast().index == 0 {
 		// If no disk has a log, the group begins anew with the members that it has now.
-		voters := cmp.Or(members&^selectMembers(view, membership.StateJoining), members)
+		candidates := m.omitObservers(members)
+		voters := cmp.Or(candidates&^selectMembers(view, membership.StateJoining), candidates)
 		m.log.configurations = configurationIndex{newFirstConfiguration(voters)}
 	}
 }
@@ -156,6 +157,11 @@ func (m *member) listBlockingVoters() []uint64 {
 		return nil
 	}
 	return (voters & silent &^ m.configuration.skipped).listIDs()
+}
+
+// omitObservers returns members without the observers.
+func (m *member) omitObservers(members memberSet) memberSet {
+	return members &^ selectMembers(m.view, membership.StateObserving)
 }
 
 // getSettledConfiguration returns nil unless the latest configuration is committed, and is not a change.

@@ -18,7 +18,7 @@ func newMemberSet(ids ...uint64) (set memberSet) {
 
 // selectMembers returns the members of view that have one of states.
 func selectMembers(view membership.View, states ...membership.State) (set memberSet) {
-	for _, member := range view.ListMembers() {
+	for _, member := range view.ListAllMembers() {
 		for _, state := range states {
 			if member.State == state {
 				set = set.addMember(member.ID)

@@ -101,6 +101,9 @@ func (s *simulation) proposeView(leader *member, view membership.View) {
 // drawChange may begin a change before the last has ended, and may undo it.
 func (s *simulation) drawChange(view membership.View) (change membership.Change) {
 	names := view.ListNames()
+	if s.hasObservers && s.isDrawn(40) {
+		return s.drawObserverChange(view)
+	}
 	if len(names) < 6 && s.isDrawn(65) {
 		change.Add.Name = fmt.Sprint(len(s.nodes) + 1)
 	} else if s.isDrawn(20) {
@@ -121,7 +124,7 @@ func (s *simulation) runUntilAllVote() {
 		if n.member == nil || n.member.getSettledConfiguration() == nil {
 			return true
 		}
-		return n.member.configuration.voters != newMemberSet(s.view.ListIDs()...)
+		return n.member.configuration.voters != selectMembers(s.view, membership.StateActive)
 	}
 	// With a short timeout, a member is silent between two heartbeats.
 	s.silenceTicks = defaultSilenceTicks

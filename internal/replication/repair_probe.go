@@ -26,8 +26,10 @@ func (m *member) beginRepairProbe() {
 func (m *member) cancelRepairProbe() { m.repairProbe = repairProbe{} }
 
 // areAllPeersServing reports whether this member has peers, and all of them have answered the running probe that they serve.
+// An observer is no peer here, because no repair waits for it.
 func (m *member) areAllPeersServing() bool {
-	return len(m.peerIDs) > 0 && newMemberSet(m.peerIDs...)&^m.repairProbe.servingPeers == 0
+	peers := m.omitObservers(newMemberSet(m.peerIDs...))
+	return peers != 0 && peers&^m.repairProbe.servingPeers == 0
 }
 
 // endRepairProbe reports whether the probe has succeeded. A peer with a conflicting log has no copy of this one.

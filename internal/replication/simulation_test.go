@@ -101,6 +101,8 @@ type simulation struct {
 	skipsMembers bool
 	// changesMembers adds an operator who adds, removes and replaces members (reconfiguration_test.go).
 	changesMembers bool
+	// hasObservers lets changesMembers add, replace and remove observers too.
+	hasObservers bool
 
 	stateHashes    map[uint64]uint64    // by index
 	leaders        map[uint64]uint64    // incarnation by term

@@ -96,14 +96,15 @@ func (g *Group) GetStatus() Status {
 	status.FirstIndex, status.LastIndex = m.log.terms.getBase().index+1, m.log.terms.getLast().index
 	status.CommitIndex, status.LogBytes = m.commitIndex, g.current.disk.getLogBytes()
 	status.WaitingFor = g.host.listNames(m.listAwaitedPeers())
+	nonVoters := m.omitObservers(m.configuration.learners)
 	if m.isServing() {
-		status.NonVoters = g.host.listNames(m.configuration.learners.listIDs())
+		status.NonVoters = g.host.listNames(nonVoters.listIDs())
 	}
 	if settled := m.getSettledConfiguration(); settled != nil {
-		status.SettledNonVoters = g.host.listNames((m.configuration.learners &^ settled.voters).listIDs())
+		status.SettledNonVoters = g.host.listNames((nonVoters &^ settled.voters).listIDs())
 	}
 	if m.election.isLeader {
-		status.Unheard = g.host.listNames(slices.DeleteFunc(slices.Clone(m.peerIDs), m.isResponsive))
+		status.Unheard = g.host.listNames(slices.DeleteFunc(m.omitObservers(newMemberSet(m.peerIDs...)).listIDs(), m.isResponsive))
 	}
 	if damage := g.current.damage.Load(); damage != nil {
 		status.Blocker = fmt.Sprintf("%s has a damaged log, and replaces it once it has other members that all serve: %v", g.host.config.Name, damage)

@@ -26,7 +26,7 @@ const (
 // distanceResolution is the difference below which sites count as equally near.
 const distanceResolution = 5 * time.Millisecond
 
-// listMembers returns the members in the order of preference: those at the host's site, so that one copy of the log
+// listMembers returns the members and observers in the order of preference: those at the host's site, so that one copy of the log
 // enters it, and then the others by distance. Joining and leaving members come last.
 func (s *subscriber) listMembers() []membership.Member {
 	n := s.host.node
@@ -36,9 +36,15 @@ func (s *subscriber) listMembers() []membership.Member {
 		}
 		return cmp.Or(n.Sites.GetRoundTrip(member.Site), math.MaxInt64) / distanceResolution
 	}
-	members := orderMembers(n.GetMembers().OutboxSets[s.set].ListMembers(), s.shardOffset, s.replicaIndex)
+	getState := func(member membership.Member) membership.State {
+		if member.IsObserver() {
+			return membership.StateActive
+		}
+		return member.State
+	}
+	members := orderMembers(n.GetMembers().OutboxSets[s.set].ListAllMembers(), s.shardOffset, s.replicaIndex)
 	return slices.SortedStableFunc(slices.Values(members), func(a, b membership.Member) int {
-		return cmp.Or(cmp.Compare(a.State, b.State), cmp.Compare(getDistance(a), getDistance(b)))
+		return cmp.Or(cmp.Compare(getState(a), getState(b)), cmp.Compare(getDistance(a), getDistance(b)))
 	})
 }
 
