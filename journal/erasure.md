@@ -52,6 +52,8 @@ Two counterexamples:
   when they apply the boundary, so one that replays it later gets the same.
 - **Backups carry the generation in their name,** because the floor in their header says nothing of tombstones, whose keys are ids and phone numbers. They are removed only by ordinary retention.
 - **The disk engine keeps tombstones for incremental backups,** and those would wait for the engine. A round therefore lets it forget them, and its backups are full ones.
+- **A round that outlasted its interval was never recorded** at first, because the next one replaced it. An independent tester (a model) found that with a deadline of 40 s. Waiting for the open round would let
+  one stopped host end erasure everywhere. So a holder finishes its round before it takes the newest, and the schedule also keeps the oldest unfinished one.
 - **The alert** is at 80% of the deadline. Without a fault the age reaches a half, plus a sixth for the ordinary backups, plus two ticks.
 
 `archive_retention` exists in no release. Once it does, it must stay below half the deadline less a round.

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -33,21 +34,28 @@ func (r *Repository) SetErasedGeneration(generation uint64) { r.erasedGeneration
 
 // FindUnerasedGeneration returns the newest generation of an object, verified or not, that may have something that was
 // deleted or replaced at or before erasedGeneration, or 0. Two backups above the result remove all those objects, and
-// RemoveReplacedBackups those of the shard's ancestors, which count too.
-func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneration uint64) (newest uint64, _ error) {
+// RemoveReplacedBackups those of the shard's ancestors, which count too. reached is the highest erasedGeneration for which
+// newest would be 0.
+func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneration uint64) (newest, reached uint64, _ error) {
+	reached = math.MaxUint64
 	for splitCount := range r.shard.SplitCount + 1 {
 		owner := r.getRelative(cluster.GetShardID(r.shard).GetAncestor(splitCount))
 		keys, err := owner.listKeys(ctx)
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		for _, key := range keys {
-			if generation, isValid := owner.parseGeneration(key); isValid && owner.parseErasedGeneration(key) < erasedGeneration {
+			generation, isValid := owner.parseGeneration(key)
+			if !isValid {
+				continue
+			}
+			reached = min(reached, owner.parseErasedGeneration(key))
+			if owner.parseErasedGeneration(key) < erasedGeneration {
 				newest = max(newest, generation)
 			}
 		}
 	}
-	return newest, nil
+	return newest, reached, nil
 }
 
 // HasGenerationBefore reports whether a segment, or what a writer has left of one, has a generation below generation.

@@ -32,5 +32,6 @@
 // the schedule, in a cut. Those cuts also give an idle cluster the generations that backups and trimming wait for.
 //
 // The sequencer's leader polls the holders (BuildStatus), and records R as erased once none is left. A holder that is
-// down stops that, but does not stop later rounds on the others.
+// down stops that, but does not stop later rounds on the others. A slow holder finishes its round before it takes the
+// newest, and the schedule keeps the oldest unfinished one too, so rounds are recorded however long they take.
 package erasure

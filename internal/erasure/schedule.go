@@ -51,20 +51,43 @@ func AdvanceSchedule(
 		RoundGeneration: previous.GetRoundGeneration(), RoundAgeMs: previous.GetRoundAgeMs() + elapsedMs,
 		ErasedGeneration: previous.GetErasedGeneration(), ErasedAgeMs: previous.GetErasedAgeMs() + elapsedMs,
 	}
-	unsweptGroup, isSweptLater := findUnsweptGroup(observed.Schema, next.RoundGeneration)
-	isFinished := IsRoundOpen(previous) && observed.FinishedRound == next.RoundGeneration && unsweptGroup == ""
-	if isFinished {
-		next.ErasedGeneration = next.RoundGeneration
-		next.ErasedAgeMs = next.RoundAgeMs
-	} else if observed.Elapsed < timing.GetTickInterval() {
+	if next.OverdueGeneration = previous.GetOverdueGeneration(); next.OverdueGeneration != 0 {
+		next.OverdueAgeMs = previous.OverdueAgeMs + elapsedMs
+	}
+	if !recordFinishedRound(next, observed) && observed.Elapsed < timing.GetTickInterval() {
 		return nil
 	}
+	_, isSweptLater := findUnsweptGroup(observed.Schema, next.RoundGeneration)
 	isRoundOld := next.RoundAgeMs >= uint64(timing.GetRoundInterval().Milliseconds())
-	if next.RoundGeneration == 0 || isRoundOld || isSweptLater {
-		next.RoundGeneration = generation
-		next.RoundAgeMs = 0
+	if next.RoundGeneration != 0 && !isRoundOld && !isSweptLater {
+		return next
 	}
+	if IsRoundOpen(next) && next.OverdueGeneration == 0 && !isSweptLater {
+		next.OverdueGeneration = next.RoundGeneration
+		next.OverdueAgeMs = next.RoundAgeMs
+	}
+	next.RoundGeneration = generation
+	next.RoundAgeMs = 0
 	return next
+}
+
+// recordFinishedRound reports whether it has raised the erased generation of schedule.
+func recordFinishedRound(schedule *genpinv1.ErasureSchedule, observed Observation) bool {
+	finished := observed.FinishedRound
+	switch {
+	case finished <= schedule.ErasedGeneration || DescribeUnsweptGroup(observed.Schema, finished) != "":
+		return false
+	case finished == schedule.RoundGeneration:
+		schedule.ErasedAgeMs = schedule.RoundAgeMs
+	case finished == schedule.OverdueGeneration:
+		schedule.ErasedAgeMs = schedule.OverdueAgeMs
+	default:
+		return false
+	}
+	schedule.ErasedGeneration = finished
+	schedule.OverdueGeneration = 0
+	schedule.OverdueAgeMs = 0
+	return true
 }
 
 // IsRoundOpen reports whether schedule, which may be nil, has a round that is not recorded as finished.

@@ -26,6 +26,9 @@ func TestSchedule(t *testing.T) {
 		return &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{group}}
 	}
 	open := newSchedule(50, 2000, 10, 18_000)
+	overdue := newSchedule(generation, 0, 10, 32_000)
+	overdue.OverdueGeneration = 50
+	overdue.OverdueAgeMs = 16_000
 	for name, test := range map[string]struct {
 		previous, expected *genpinv1.ErasureSchedule
 		observed           erasure.Observation
@@ -36,9 +39,10 @@ func TestSchedule(t *testing.T) {
 		"the end of a round":    {open, newSchedule(50, 2000, 50, 2000), erasure.Observation{FinishedRound: 50}},
 		"an outdated poll":      {open, nil, erasure.Observation{FinishedRound: 10}},
 		"a holder stays down": {
-			open, newSchedule(generation, 0, 10, 32_000), erasure.Observation{Elapsed: 14 * time.Second},
+			open, overdue, erasure.Observation{Elapsed: 14 * time.Second},
 		},
-		"replaced rows remain": {open, nil, erasure.Observation{FinishedRound: 50, Schema: newSchema(0)}},
+		"the end of an overdue round": {overdue, newSchedule(generation, 0, 50, 16_000), erasure.Observation{FinishedRound: 50}},
+		"replaced rows remain":        {open, nil, erasure.Observation{FinishedRound: 50, Schema: newSchema(0)}},
 		"replaced rows were deleted after the round began": {
 			open, newSchedule(generation, 0, 10, 19_000),
 			erasure.Observation{Elapsed: time.Second, FinishedRound: 50, Schema: newSchema(60)},
@@ -54,6 +58,7 @@ func TestWhateverHasNotReportedIsAHolder(t *testing.T) {
 	newOutbox := func(name string, schedule *genpinv1.ErasureSchedule) *genpinv1.OutboxStatus {
 		return &genpinv1.OutboxStatus{
 			Node: name, HeadGeneration: schedule.GetRoundGeneration(), FormatVersion: format.V4, ErasureSchedule: schedule,
+			ErasedGeneration: schedule.GetRoundGeneration(),
 		}
 	}
 	status := &genpinv1.ClusterStatus{OutboxNodes: []*genpinv1.OutboxStatus{newOutbox("behind", nil), newOutbox("done", schedule)}}

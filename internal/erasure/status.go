@@ -41,17 +41,28 @@ func BuildStatus(status *genpinv1.ClusterStatus, outboxNames []string, deadline 
 	if !IsRoundOpen(schedule) {
 		return result
 	}
-	holders := holderSet{round: schedule.RoundGeneration, causes: map[string]string{}}
+	causes := findHolders(status, outboxNames, schedule.RoundGeneration)
+	for _, name := range slices.Sorted(maps.Keys(causes)) {
+		result.Holders = append(result.Holders, &genpinv1.ErasureHolder{Name: name, Cause: causes[name]})
+	}
+	if len(causes) == 0 {
+		result.FinishedGeneration = schedule.RoundGeneration
+	} else if overdue := schedule.OverdueGeneration; overdue != 0 && len(findHolders(status, outboxNames, overdue)) == 0 {
+		result.FinishedGeneration = overdue
+	}
+	return result
+}
+
+// findHolders returns the cause for each holder that has not finished round.
+func findHolders(status *genpinv1.ClusterStatus, outboxNames []string, round uint64) map[string]string {
+	holders := holderSet{round: round, causes: map[string]string{}}
 	holders.addOutboxNodes(status.OutboxNodes, outboxNames)
 	if leader := status.FindLeader(); leader != nil {
 		holders.addReplicas(leader.Replicas, status.OutboxNodes)
 	} else {
 		holders.addHolder(coordinatorsName, "no coordinator leads, so the state of the store hosts is unknown")
 	}
-	for _, name := range slices.Sorted(maps.Keys(holders.causes)) {
-		result.Holders = append(result.Holders, &genpinv1.ErasureHolder{Name: name, Cause: holders.causes[name]})
-	}
-	return result
+	return holders.causes
 }
 
 // holderSet has the first cause of each holder of a round.
@@ -68,10 +79,8 @@ func (s holderSet) addOutboxNodes(answers []*genpinv1.OutboxStatus, names []stri
 		switch {
 		case index < 0:
 			s.addHolder(name, "it does not answer")
-		case answers[index].ErasureSchedule.GetRoundGeneration() != s.round:
-			s.addHolder(name, "it has not received the round")
-		case answers[index].ErasureBlocker != "":
-			s.addHolder(name, answers[index].ErasureBlocker)
+		case answers[index].ErasedGeneration < s.round:
+			s.addHolder(name, cmp.Or(answers[index].ErasureBlocker, "it has not received the round"))
 		}
 	}
 }

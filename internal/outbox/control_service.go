@@ -99,6 +99,7 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 	status.FormatVersion = head.GetFormatVersion()
 	status.ErasureSchedule = head.GetErasure()
 	status.ErasureBlocker = s.erasure.getBlocker(head)
+	status.ErasedGeneration = s.erasure.erasedGeneration.Load()
 	status.UpgradeBlockers = s.formatRaiser.GetBlockers()
 	status.DiskError = s.disk.describeFailure()
 	if err := s.archiver.CheckLocation(); err != nil {

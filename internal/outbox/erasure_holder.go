@@ -1,9 +1,11 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +23,10 @@ type erasureHolder struct {
 	feed   *feed.Feed
 	timing erasure.Timing
 	// result is that of the latest check, or nil.
-	result atomic.Pointer[erasureCheck]
+	result           atomic.Pointer[erasureCheck]
+	erasedGeneration atomic.Uint64
+	// boundaries has, for each partition, the oldest boundary that this node has seen of each unfinished round. It belongs to run.
+	boundaries map[*partitionMember][]erasureBoundary
 	// boundaryTimes has when this node last proposed a boundary in each partition. It belongs to run.
 	boundaryTimes map[*partitionMember]time.Time
 }
@@ -32,10 +37,12 @@ type erasureCheck struct {
 	blocker string
 }
 
+type erasureBoundary struct{ round, offset uint64 }
+
 func newErasureHolder(m *maintenance, generations *feed.Feed) *erasureHolder {
 	return &erasureHolder{
 		maintenance: m, feed: generations, timing: erasure.Timing{Deadline: m.node.Config.GetErasureDeadline()},
-		boundaryTimes: map[*partitionMember]time.Time{},
+		boundaries: map[*partitionMember][]erasureBoundary{}, boundaryTimes: map[*partitionMember]time.Time{},
 	}
 }
 
@@ -57,23 +64,50 @@ func (h *erasureHolder) run(ctx context.Context) error {
 			return nil
 		}
 		round := head.Erasure.RoundGeneration
-		if h.getBlocker(head) != "" {
-			h.result.Store(&erasureCheck{round, h.findBlocker(head)})
+		if overdue := head.Erasure.OverdueGeneration; overdue > h.erasedGeneration.Load() {
+			h.checkRound(head, overdue)
+		}
+		if round > h.erasedGeneration.Load() {
+			h.checkRound(head, round)
 		}
 		return h.proposeBoundaries(ctx, round)
 	})
 }
 
-// findBlocker returns what may still hold a value that the round of head erases, or "".
-func (h *erasureHolder) findBlocker(head *cutlog.Head) string {
-	round := head.Erasure.RoundGeneration
-	if cause := erasure.DescribeUnsweptGroup(head.SchemaIndex.Schema, round); cause != "" {
-		return cause
+func (h *erasureHolder) checkRound(head *cutlog.Head, round uint64) {
+	blocker := h.findBlocker(head, round)
+	if blocker == "" {
+		h.erasedGeneration.Store(round)
 	}
-	for _, member := range h.groups.allPartitions {
-		if cause := member.findErasureBlocker(round); cause != "" {
-			return cause
+	if round == head.Erasure.RoundGeneration {
+		h.result.Store(&erasureCheck{round, blocker})
+	}
+}
+
+// findBoundaryOffset returns the lowest offset that is known to follow the entries of round in the log of member, or 0.
+func (h *erasureHolder) findBoundaryOffset(member *partitionMember, round uint64) uint64 {
+	erased := h.erasedGeneration.Load()
+	known := slices.DeleteFunc(h.boundaries[member], func(old erasureBoundary) bool { return old.round <= erased })
+	if newest := member.getErasureBoundary(); !slices.Contains(known, newest) {
+		known = append(known, newest)
+	}
+	h.boundaries[member] = known
+	for _, boundary := range known {
+		if boundary.round >= round {
+			return boundary.offset
 		}
+	}
+	return 0
+}
+
+// findBlocker returns what may still hold a value that round erases, or "".
+func (h *erasureHolder) findBlocker(head *cutlog.Head, round uint64) string {
+	cause := erasure.DescribeUnsweptGroup(head.SchemaIndex.Schema, round)
+	for _, member := range h.groups.allPartitions {
+		cause = cmp.Or(cause, member.findErasureBlocker(h.findBoundaryOffset(member, round)))
+	}
+	if cause != "" {
+		return cause
 	}
 	h.feed.DropCachedGenerations(round)
 	hasOldSegment, err := h.archive.HasGenerationBefore(head.HistoryId, round)
@@ -89,20 +123,20 @@ func (h *erasureHolder) findBlocker(head *cutlog.Head) string {
 // IsBoundary implements replication.BoundaryRecognizer.
 func (*partitionMember) IsBoundary(data []byte) bool { return entry.IsBoundary(data) }
 
-func (m *partitionMember) getErasureBoundary() (round, offset uint64) {
+func (m *partitionMember) getErasureBoundary() erasureBoundary {
 	m.stateMutex.RLock()
 	defer m.stateMutex.RUnlock()
-	return m.state.ErasureGeneration, m.state.ErasureOffset
+	return erasureBoundary{m.state.ErasureGeneration, m.state.ErasureOffset}
 }
 
-func (m *partitionMember) findErasureBlocker(round uint64) string {
+// findErasureBlocker returns what may have an entry before the boundary at offset, which is 0 if there is none yet, or "".
+func (m *partitionMember) findErasureBlocker(offset uint64) string {
 	if path, err := m.group.FindDamagedLog(); err != nil {
 		return fmt.Sprintf("it cannot list its directory: %v", err)
 	} else if path != "" {
 		return fmt.Sprintf("it has the damaged log %s", path)
 	}
-	boundaryRound, offset := m.getErasureBoundary()
-	if boundaryRound >= round && m.group.HasRemovedBefore(offset) {
+	if offset != 0 && m.group.HasRemovedBefore(offset) {
 		return ""
 	}
 	for _, pin := range m.listPins() {
@@ -117,9 +151,8 @@ func (m *partitionMember) findErasureBlocker(round uint64) string {
 // applied the previous one has no snapshot there.
 func (h *erasureHolder) proposeBoundaries(ctx context.Context, round uint64) (err error) {
 	for _, member := range h.groups.allPartitions {
-		boundaryRound, _ := member.getErasureBoundary()
 		interval := h.timing.GetBackupDelay()
-		if boundaryRound < round {
+		if member.getErasureBoundary().round < round {
 			interval = h.timing.GetTickInterval()
 		}
 		if !member.group.GetTermState().IsLeader || time.Since(h.boundaryTimes[member]) < interval {

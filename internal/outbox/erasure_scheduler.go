@@ -69,7 +69,7 @@ func (s *erasureScheduler) run(ctx context.Context) error {
 	})
 }
 
-// pollHolders returns the generation of the open round if all holders have finished it, and otherwise 0.
+// pollHolders returns the generation of an open round that all holders have finished, or 0.
 func (s *erasureScheduler) pollHolders(ctx context.Context) (finishedRound uint64) {
 	var status *genpinv1.ErasureStatus
 	if erasure.IsRoundOpen(s.seen.Load().schedule) {
@@ -79,10 +79,7 @@ func (s *erasureScheduler) pollHolders(ctx context.Context) (finishedRound uint6
 	for _, holder := range status.GetHolders() {
 		s.holders.WithLabelValues(holder.Name).Set(1)
 	}
-	if len(status.GetHolders()) > 0 {
-		return 0
-	}
-	return status.GetRoundGeneration()
+	return status.GetFinishedGeneration()
 }
 
 func (s *erasureScheduler) advanceSchedule(ctx context.Context, finishedRound uint64) error {

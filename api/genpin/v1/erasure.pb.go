@@ -32,8 +32,11 @@ type ErasureSchedule struct {
 	// The round_generation of the latest round that all nodes have finished, or 0.
 	ErasedGeneration uint64 `protobuf:"varint,3,opt,name=erased_generation,json=erasedGeneration,proto3" json:"erased_generation,omitempty"`
 	ErasedAgeMs      uint64 `protobuf:"varint,4,opt,name=erased_age_ms,json=erasedAgeMs,proto3" json:"erased_age_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The oldest unfinished round that a later one has followed, or 0. A round can outlast the interval between two.
+	OverdueGeneration uint64 `protobuf:"varint,5,opt,name=overdue_generation,json=overdueGeneration,proto3" json:"overdue_generation,omitempty"`
+	OverdueAgeMs      uint64 `protobuf:"varint,6,opt,name=overdue_age_ms,json=overdueAgeMs,proto3" json:"overdue_age_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ErasureSchedule) Reset() {
@@ -94,6 +97,20 @@ func (x *ErasureSchedule) GetErasedAgeMs() uint64 {
 	return 0
 }
 
+func (x *ErasureSchedule) GetOverdueGeneration() uint64 {
+	if x != nil {
+		return x.OverdueGeneration
+	}
+	return 0
+}
+
+func (x *ErasureSchedule) GetOverdueAgeMs() uint64 {
+	if x != nil {
+		return x.OverdueAgeMs
+	}
+	return 0
+}
+
 // ErasureStatus says how far deleted and replaced values have left the cluster.
 type ErasureStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -106,9 +123,12 @@ type ErasureStatus struct {
 	// The generation through which the latest round erases, or 0.
 	RoundGeneration uint64 `protobuf:"varint,4,opt,name=round_generation,json=roundGeneration,proto3" json:"round_generation,omitempty"`
 	// What has not finished that round. Empty if it is erased_generation.
-	Holders       []*ErasureHolder `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Holders []*ErasureHolder `protobuf:"bytes,5,rep,name=holders,proto3" json:"holders,omitempty"`
+	// The newer of round_generation and ErasureSchedule.overdue_generation that nothing holds back any more, or 0. It is
+	// about to become erased_generation.
+	FinishedGeneration uint64 `protobuf:"varint,6,opt,name=finished_generation,json=finishedGeneration,proto3" json:"finished_generation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ErasureStatus) Reset() {
@@ -174,6 +194,13 @@ func (x *ErasureStatus) GetHolders() []*ErasureHolder {
 		return x.Holders
 	}
 	return nil
+}
+
+func (x *ErasureStatus) GetFinishedGeneration() uint64 {
+	if x != nil {
+		return x.FinishedGeneration
+	}
+	return 0
 }
 
 // ErasureHolder is something that may still hold a value which a round erases.
@@ -323,19 +350,22 @@ var File_genpin_v1_erasure_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_erasure_proto_rawDesc = "" +
 	"\n" +
-	"\x17genpin/v1/erasure.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\xaf\x01\n" +
+	"\x17genpin/v1/erasure.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\x84\x02\n" +
 	"\x0fErasureSchedule\x12)\n" +
 	"\x10round_generation\x18\x01 \x01(\x04R\x0froundGeneration\x12 \n" +
 	"\fround_age_ms\x18\x02 \x01(\x04R\n" +
 	"roundAgeMs\x12+\n" +
 	"\x11erased_generation\x18\x03 \x01(\x04R\x10erasedGeneration\x12\"\n" +
-	"\rerased_age_ms\x18\x04 \x01(\x04R\verasedAgeMs\"\xff\x01\n" +
+	"\rerased_age_ms\x18\x04 \x01(\x04R\verasedAgeMs\x12-\n" +
+	"\x12overdue_generation\x18\x05 \x01(\x04R\x11overdueGeneration\x12$\n" +
+	"\x0eoverdue_age_ms\x18\x06 \x01(\x04R\foverdueAgeMs\"\xb0\x02\n" +
 	"\rErasureStatus\x12+\n" +
 	"\x11erased_generation\x18\x01 \x01(\x04R\x10erasedGeneration\x12+\n" +
 	"\x03age\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03age\x125\n" +
 	"\bdeadline\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\bdeadline\x12)\n" +
 	"\x10round_generation\x18\x04 \x01(\x04R\x0froundGeneration\x122\n" +
-	"\aholders\x18\x05 \x03(\v2\x18.genpin.v1.ErasureHolderR\aholders\"9\n" +
+	"\aholders\x18\x05 \x03(\v2\x18.genpin.v1.ErasureHolderR\aholders\x12/\n" +
+	"\x13finished_generation\x18\x06 \x01(\x04R\x12finishedGeneration\"9\n" +
 	"\rErasureHolder\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"6\n" +

@@ -51,6 +51,16 @@ func (m *ErasureSchedule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OverdueAgeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdueAgeMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.OverdueGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OverdueGeneration))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ErasedAgeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedAgeMs))
 		i--
@@ -103,6 +113,11 @@ func (m *ErasureStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FinishedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FinishedGeneration))
+		i--
+		dAtA[i] = 0x30
 	}
 	if len(m.Holders) > 0 {
 		for iNdEx := len(m.Holders) - 1; iNdEx >= 0; iNdEx-- {
@@ -299,6 +314,12 @@ func (m *ErasureSchedule) SizeVT() (n int) {
 	if m.ErasedAgeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ErasedAgeMs))
 	}
+	if m.OverdueGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverdueGeneration))
+	}
+	if m.OverdueAgeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OverdueAgeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -328,6 +349,9 @@ func (m *ErasureStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.FinishedGeneration != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FinishedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -481,6 +505,44 @@ func (m *ErasureSchedule) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ErasedAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueGeneration", wireType)
+			}
+			m.OverdueGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueAgeMs", wireType)
+			}
+			m.OverdueAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueAgeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -680,6 +742,25 @@ func (m *ErasureStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishedGeneration", wireType)
+			}
+			m.FinishedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinishedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1076,6 +1157,44 @@ func (m *ErasureSchedule) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueGeneration", wireType)
+			}
+			m.OverdueGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OverdueAgeMs", wireType)
+			}
+			m.OverdueAgeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OverdueAgeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1271,6 +1390,25 @@ func (m *ErasureStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishedGeneration", wireType)
+			}
+			m.FinishedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FinishedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

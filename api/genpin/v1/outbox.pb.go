@@ -1266,8 +1266,10 @@ type OutboxStatus struct {
 	ErasureSchedule *ErasureSchedule `protobuf:"bytes,50,opt,name=erasure_schedule,json=erasureSchedule,proto3" json:"erasure_schedule,omitempty"`
 	// Why this node's logs or its set's archive may still hold what the latest round erases. Empty if they do not.
 	ErasureBlocker string `protobuf:"bytes,51,opt,name=erasure_blocker,json=erasureBlocker,proto3" json:"erasure_blocker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The newest round that this node has finished since its start, or 0.
+	ErasedGeneration uint64 `protobuf:"varint,52,opt,name=erased_generation,json=erasedGeneration,proto3" json:"erased_generation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *OutboxStatus) Reset() {
@@ -1396,6 +1398,13 @@ func (x *OutboxStatus) GetErasureBlocker() string {
 		return x.ErasureBlocker
 	}
 	return ""
+}
+
+func (x *OutboxStatus) GetErasedGeneration() uint64 {
+	if x != nil {
+		return x.ErasedGeneration
+	}
+	return 0
 }
 
 // GroupStatus describes one member of a Raft group.
@@ -1636,7 +1645,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"generation\x12#\n" +
 	"\rsession_token\x18\x02 \x01(\tR\fsessionToken\"P\n" +
 	"\x16GetOutboxStatusRequest\x126\n" +
-	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\xe9\x05\n" +
+	"\x17omit_source_checkpoints\x18\x01 \x01(\bR\x15omitSourceCheckpoints\"\x96\x06\n" +
 	"\fOutboxStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12-\n" +
@@ -1653,7 +1662,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12W\n" +
 	"\x10upgrade_blockers\x18) \x03(\v2,.genpin.v1.OutboxStatus.UpgradeBlockersEntryR\x0fupgradeBlockers\x12E\n" +
 	"\x10erasure_schedule\x182 \x01(\v2\x1a.genpin.v1.ErasureScheduleR\x0ferasureSchedule\x12'\n" +
-	"\x0ferasure_blocker\x183 \x01(\tR\x0eerasureBlocker\x1aB\n" +
+	"\x0ferasure_blocker\x183 \x01(\tR\x0eerasureBlocker\x12+\n" +
+	"\x11erased_generation\x184 \x01(\x04R\x10erasedGeneration\x1aB\n" +
 	"\x14UpgradeBlockersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xff\x02\n" +

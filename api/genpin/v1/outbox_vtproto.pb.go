@@ -1129,6 +1129,13 @@ func (m *OutboxStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ErasedGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ErasedGeneration))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.ErasureBlocker) > 0 {
 		i -= len(m.ErasureBlocker)
 		copy(dAtA[i:], m.ErasureBlocker)
@@ -1869,6 +1876,9 @@ func (m *OutboxStatus) SizeVT() (n int) {
 	l = len(m.ErasureBlocker)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ErasedGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasedGeneration))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5122,6 +5132,25 @@ func (m *OutboxStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ErasureBlocker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedGeneration", wireType)
+			}
+			m.ErasedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8707,6 +8736,25 @@ func (m *OutboxStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ErasureBlocker = stringValue
 			iNdEx = postIndex
+		case 52:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedGeneration", wireType)
+			}
+			m.ErasedGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ErasedGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -21,6 +21,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/erasure"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/outbox/feed"
@@ -82,7 +83,9 @@ type Archiver struct {
 
 // New returns an Archiver. It does no I/O.
 func New(config Config) *Archiver {
-	checkpointInterval := config.Node.Config.Checkpoint.Interval
+	// A round of erasure waits for several listings, as a checkpoint interval does.
+	roundInterval := erasure.Timing{Deadline: config.Node.Config.GetErasureDeadline()}.GetBackupDelay()
+	checkpointInterval := min(config.Node.Config.Checkpoint.Interval, roundInterval)
 	a := &Archiver{
 		config:       config,
 		interval:     backup.ComputeArchiveInterval(checkpointInterval),

@@ -21,12 +21,14 @@ const erasedFileName = "erased-generation"
 type diskErasure struct {
 	// requestedGeneration is that of the newest round which is due.
 	requestedGeneration atomic.Uint64
+	// activeGeneration is that of the round in progress, which a later request does not interrupt. It belongs to the checkpointer.
+	activeGeneration uint64
 	// No file has anything that was deleted or replaced at or before erasedGeneration.
 	erasedGeneration atomic.Uint64
 	// boundaryGeneration is the generation of the round that has begun the segment at boundaryPosition, or is
 	// erasedGeneration. No later record or checkpoint has what that round erases.
 	boundaryGeneration, boundaryPosition atomic.Uint64
-	// mutex orders the changes of the last three fields and of the file.
+	// mutex orders the changes of erasedGeneration, the boundary and the file.
 	mutex wait.Mutex
 }
 
@@ -75,7 +77,10 @@ func (d *Disk) isBeforeErasureBoundary(info *checkpointInfo) bool {
 // advanceErasure begins the requested round, or records that it has ended. The checkpointer and the flushes do the work.
 func (d *Disk) advanceErasure(ctx context.Context) error {
 	e := &d.erasure
-	generation := e.requestedGeneration.Load()
+	if e.activeGeneration <= e.erasedGeneration.Load() {
+		e.activeGeneration = e.requestedGeneration.Load()
+	}
+	generation := e.activeGeneration
 	if generation <= e.erasedGeneration.Load() {
 		return nil
 	}

@@ -38,7 +38,7 @@ type shardErasure struct {
 	backupsGeneration atomic.Uint64
 
 	// The other fields belong to the caller of UpdateBackups. listedGeneration is the dueGeneration of the latest
-	// listing, and unerasedGeneration the result of Repository.FindUnerasedGeneration for it.
+	// listing, and unerasedGeneration its result of Repository.FindUnerasedGeneration.
 	listedGeneration, unerasedGeneration uint64
 }
 
@@ -102,31 +102,28 @@ func (s *Shard) needsErasureListing() bool {
 // backups have had their time for that.
 func (s *Shard) isErasureBackupDue(current *View) bool {
 	round := s.erasure.round.Load()
-	if round == nil || s.erasure.backupsGeneration.Load() >= round.generation || s.getErasedGeneration(current) < round.generation {
+	erased := s.getErasedGeneration(current)
+	if round == nil || s.erasure.backupsGeneration.Load() >= erased {
 		return false
 	}
 	timing := s.getErasureTiming()
+	isLate := erased < round.generation || time.Since(round.startTime) >= timing.GetBackupDelay()
 	// Of several backups of one generation, any two may be the ones that are kept.
-	return current.Generation > s.erasure.unerasedGeneration && time.Since(round.startTime) >= timing.GetBackupDelay() &&
+	return isLate && current.Generation > s.erasure.unerasedGeneration &&
 		time.Since(s.backupSchedule.attemptedAt) >= timing.GetTickInterval()
 }
 
 // checkBackupErasure follows listBackups. The archive is trimmed to the second-newest backup, so a shard needs two.
 func (s *Shard) checkBackupErasure(ctx context.Context, repository *backup.Repository) error {
-	generation := s.erasure.listedGeneration
-	if generation == 0 {
+	if s.erasure.listedGeneration == 0 {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
 	defer cancel()
-	unerased, err := repository.FindUnerasedGeneration(ctx, generation)
-	if err != nil {
-		return err
+	unerased, reached, err := repository.FindUnerasedGeneration(ctx, s.getErasedGeneration(s.GetView()))
+	if err == nil {
+		s.erasure.unerasedGeneration = unerased
+		s.erasure.backupsGeneration.Store(min(reached, s.backupGeneration.Load()))
 	}
-	s.erasure.unerasedGeneration = unerased
-	if unerased != 0 || s.backupGeneration.Load() < generation {
-		generation = 0
-	}
-	s.erasure.backupsGeneration.Store(generation)
-	return nil
+	return err
 }
