@@ -42,7 +42,7 @@ Debezium marks a table's last record, but not that of each partition, and a firs
 | At `last` | It may be in an unmapped topic, and says nothing about other partitions. |
 | At the first END and a barrier after it | The producer sends one batch of each partition in a request, so an END passes up to 32 MB of a snapshot's backlog. |
 | Row counts from Debezium's notifications | Exact only with a set of all keys, because retries repeat records; another topic and setting. Not built. |
-| **Each table's last record, then a second without records, then another record in the transaction topic** | Chosen. Exact for topics with one partition. Otherwise one partition's leader would have to accept listings but not writes for that long. A late record is logged and applied. |
+| **Each table's last record, then 3 s without records, then another record in the transaction topic** | Chosen. Exact for topics with one partition. Otherwise one partition's leader would have to accept listings but not writes for that long. A late record is logged and applied. |
 
 ## Lag
 

@@ -7,8 +7,8 @@ import (
 )
 
 // snapshotQuietPeriod exceeds the time in which a connector that writes one partition also writes each other one for
-// which it has records.
-const snapshotQuietPeriod = time.Second
+// which it has records. After a partition was unavailable, that includes retry.backoff.max.ms, by default 1 s.
+const snapshotQuietPeriod = 3 * time.Second
 
 // snapshotRemedy ends the messages of the stops that a newer snapshot ends.
 const snapshotRemedy = "; then reset the connector's offsets, so that it takes a new snapshot"
