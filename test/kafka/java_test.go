@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kadm"
+	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 
 	"github.com/bilmora/genpin/internal/cluster"
@@ -92,8 +93,11 @@ func (s *javaServers) createTopic(name string, partitionCount int32) {
 	kafkaClient, err := kgo.NewClient(kgo.SeedBrokers(s.brokerAddress))
 	require.NoError(s.t, err)
 	defer kafkaClient.Close()
-	_, err = kadm.NewClient(kafkaClient).CreateTopic(s.t.Context(), partitionCount, 1, nil, name)
-	require.NoError(s.t, err)
+	// On a busy machine, the controller can take the broker for lost for a moment.
+	waitUntil(s.t, "topic "+name+" is created", func() bool {
+		_, err := kadm.NewClient(kafkaClient).CreateTopic(s.t.Context(), partitionCount, 1, nil, name)
+		return err == nil || errors.Is(err, kerr.TopicAlreadyExists)
+	})
 }
 
 // startConnector starts a worker that saves its offsets only when it is stopped with SIGTERM. After SIGKILL, the next
