@@ -214,7 +214,19 @@ A round first reads only the row numbers of its blocks, one cache line of 14. If
 With the new cap, 1 in 25 fell from about 540 to 270 µs in runs at a similar load, and 1 in 64 from 880 µs to a cost of 200.
 
 - Go's nil check of `block.Rows` loads the block's first line, so the prefetch waited for memory and every block cost two lines. Avoiding it took 310 µs to 274.
-- A 1-bit code for each row, the earlier proposal, was rejected on paper: it would save 35 µs at 4%, for 64 B a row and a new kernel. It would about halve filters of 0.1 to 1% and those that follow a topic.
+
+### A sketch for each row
+
+The `assistant` read matches under 1% of the documents, where both plans read thousands of int8 rows at 75 ns each. So a row also has a 1-bit code relative to its nearest group, in one cache line under its number.
+In a filtered search it is a further cap, with a margin of 2.25σ at effort 30. Both plans read it before the int8 row. It costs 64 B a row, and 0.001 of recall; a margin of 1.65σ cost 0.006 and saved 5% of the int8 rows.
+
+| µs at effort 30, on the busy machine | 1 in 10 | 1 in 25 | 1 in 64 | 1 in 150 | 1 in 1,000 | 1 topic of 64 |
+|---|--:|--:|--:|--:|--:|--:|
+| Without; three runs | 237–292 | 248–297 | 359–380 | 594–799 | 162–199 | 1,370–1,452 |
+| With popcounts in Go, 37 ns a match | 215–253 | 252–282 | 395–434 | 401–460 | 176–196 | 826–905 |
+| With an AVX2 kernel, 23 ns a match; other runs and random filters | 185–207 | 221–224 | 356 | 323–366 | 179–225 | 577–679 |
+
+Wrong guess: 12 ns a match, the time of its cache miss. The filters of the first two rows were every nth row, whose sketches may have competed for cache sets.
 
 ### Small changes
 

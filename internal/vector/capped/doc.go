@@ -12,7 +12,8 @@
 // margins rise with the effort of the query. The score is confined to a narrow interval around its int8 estimate, so
 // that only the finalists need their float32 vectors.
 //
-// A filter is a bitmap of rows. It changes only which entries are read, and in which order (filtered.go).
+// A filter is a bitmap of rows (filtered.go). With one, the rank score is also at most the cap of the row's sketch, a
+// further 1-bit code that is found without a list (sketches.go).
 //
 // The score of a list is capped in the same way, because each centroid has an entry in the lists of up to three groups
 // (route.go). So neither level is scanned whole.

@@ -151,9 +151,16 @@ func (s *scanner) interleaveTasks(tasks []kernel.ScanTask) {
 // They are padded for the kernels that read them.
 func (s *scanner) scanTasks(tasks []kernel.ScanTask, first int, caps []int16) []int16 {
 	usedCount := len(tasks) * kernel.BlockRows
-	paddedCount := kernel.RoundUp(usedCount+1, kernel.MaximaPadding)
-	caps = slices.Grow(caps[:first*kernel.BlockRows], paddedCount-first*kernel.BlockRows)[:paddedCount]
+	caps = slices.Grow(caps[:first*kernel.BlockRows], usedCount-first*kernel.BlockRows)[:usedCount]
 	s.kernels.ScanEntries(tasks[first:], s.tables, int16(s.sumGain), caps[first*kernel.BlockRows:])
+	return padCaps(caps)
+}
+
+// padCaps appends unused slots, as the kernels that read caps require.
+func padCaps(caps []int16) []int16 {
+	usedCount := len(caps)
+	paddedCount := kernel.RoundUp(usedCount+1, kernel.MaximaPadding)
+	caps = slices.Grow(caps, paddedCount-usedCount)[:paddedCount]
 	for i := usedCount; i < paddedCount; i++ {
 		caps[i] = math.MinInt16
 	}

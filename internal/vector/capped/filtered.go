@@ -11,12 +11,14 @@ import (
 
 // These constants affect only the time of a search.
 const (
-	// Estimating the score of a match takes as long as finding and testing entriesPerMatch entries.
-	entriesPerMatch = 20
+	// Reading the sketch of a match takes as long as finding and testing entriesPerMatch entries.
+	entriesPerMatch = 6
 	// The lists are not tried for at most directMatchFactor times the square root of the row count.
-	directMatchFactor = 5
-	// Estimating the scores of matchesPerBlockScan rows takes as long as scanning the signs of a block.
-	matchesPerBlockScan = 2
+	directMatchFactor = 12
+	// Reading the sketches of matchesPerBlockScan rows takes as long as scanning the signs of a block.
+	matchesPerBlockScan = 3
+	// About this many times k rows have sketches that reach the final threshold.
+	sketchesPerHit = 6
 )
 
 // RowSet has a bit for each row. Its last word is 0, and stands for all higher rows too.
@@ -85,7 +87,7 @@ func (s *searcher) selectMatchingSlots() {
 }
 
 // tryScanSparseRound adds the finalists of s.roundTasks and reports true, unless many of their entries match. It
-// estimates the scores of the matches first, and so reads the signs of only the few blocks with a good one.
+// reads the sketches and codes of the matches first, and so the signs of only the few blocks with a good one.
 //
 // A row leaves the matches once none of its other entries can change the result.
 func (s *searcher) tryScanSparseRound() bool {
@@ -93,9 +95,20 @@ func (s *searcher) tryScanSparseRound() bool {
 	if len(s.rows) > matchesPerBlockScan*len(s.roundTasks) {
 		return false
 	}
+	keptCount := 0
+	s.sketchCaps = s.appendSketchCaps(s.sketchCaps[:0], s.rows)
+	for i, sketchCap := range s.sketchCaps {
+		if sketchCap < s.capThreshold {
+			s.query.Matches.removeRow(s.rows[i])
+			continue
+		}
+		s.rows[keptCount] = s.rows[i]
+		s.slots[keptCount] = s.slots[i]
+		keptCount++
+	}
 	// These candidates have a slot in place of their row.
 	candidates := s.slotCandidates[:0]
-	for i, estimate := range s.estimateScores(s.rows) {
+	for i, estimate := range s.estimateScores(s.rows[:keptCount]) {
 		if bound := s.computeBound(s.rows[i], estimate); bound >= s.capThreshold {
 			listCap := s.roundTasks[s.slots[i]/kernel.BlockRows].Cap
 			candidates = append(candidates, newCandidate(s.slots[i], min(bound, listCap)))
@@ -103,7 +116,7 @@ func (s *searcher) tryScanSparseRound() bool {
 			s.query.Matches.removeRow(s.rows[i])
 		}
 	}
-	s.slotCandidates = s.drainCandidates(candidates, 0, s.refineSlots)
+	s.slotCandidates = s.drainCandidates(candidates, 0, max(refineBatchRows, s.query.K), s.refineSlots)
 	return true
 }
 
@@ -128,7 +141,7 @@ func (s *searcher) refineSlots(batch []candidate) {
 		estimateError := s.computeEstimateError(row)
 		entryCap := s.roundCaps[i*kernel.BlockRows+int(s.slots[i]%kernel.BlockRows)]
 		if s.isAccepted[i] {
-			s.addFinalist(row, estimate, estimateError, entryCap)
+			s.addFinalist(row, estimate, estimateError, s.limitCap(row, entryCap))
 		}
 		if !s.isAccepted[i] || convertCap(entryCap, estimate) >= estimate+estimateError {
 			s.query.Matches.removeRow(row)
@@ -136,38 +149,65 @@ func (s *searcher) refineSlots(batch []candidate) {
 	}
 }
 
-// scanMatches estimates the score of every matching row, and looks up the caps of the best. It reports false if it gave
-// up after looking through about maxBlockCount blocks.
+// scanMatches reads the sketch of every matching row, estimates the scores of the best, and looks up the caps of the
+// best of those. It reports false if it gave up after looking through about maxBlockCount blocks.
 func (s *searcher) scanMatches(maxBlockCount int) bool {
-	const chunkRows = 1024
+	x := s.index
+	validCount := min(x.codes.CountRows(), x.sketches.CountRows(), x.states.CountRows())
+	s.matches = s.query.Matches.appendRows(s.matches[:0], validCount)
+	s.sketchCaps = padCaps(s.appendSketchCaps(s.sketchCaps[:0], s.matches))
+	caps := s.sketchCaps
+	// A few hundred of the highest caps give a threshold, which spares most others from being sorted.
+	var maxima [kernel.MaximaPadding]int16
+	s.scanner.kernels.FoldMaxima(maxima[:], caps)
+	floor := max(slices.Min(maxima[:]), lowestCap)
+	maxBlockCount = s.refineSketches(caps, floor, noCap, maxBlockCount)
+	if s.capThreshold < floor {
+		maxBlockCount = s.refineSketches(caps, s.capThreshold, floor-1, maxBlockCount)
+	}
+	return maxBlockCount >= 0
+}
+
+// refineSketches adds the finalists among those of s.matches whose caps are from lowest to highest. It returns what
+// is left of maxBlockCount.
+func (s *searcher) refineSketches(caps []int16, lowest, highest int16, maxBlockCount int) int {
+	s.slots = s.scanner.selectSlots(s.slots[:0], caps, lowest, highest)
 	s.candidates = s.candidates[:0]
-	s.rows = s.query.Matches.appendRows(s.rows[:0], min(s.index.codes.CountRows(), s.index.states.CountRows()))
-	for rows := range slices.Chunk(s.rows, chunkRows) {
-		for i, estimate := range s.estimateScores(rows) {
-			if bound := s.computeBound(rows[i], estimate); bound >= s.capThreshold {
-				s.candidates = append(s.candidates, newCandidate(rows[i], bound))
+	for _, slot := range s.slots {
+		s.candidates = append(s.candidates, newCandidate(s.matches[slot], caps[slot]))
+	}
+	s.drainCandidates(s.candidates, 0, sketchesPerHit*s.query.K, func(batch []candidate) {
+		s.setRows(batch)
+		for i, estimate := range s.estimateScores(s.rows) {
+			batch[i] = newCandidate(s.rows[i], min(batch[i].getBound(), s.computeBound(s.rows[i], estimate)))
+		}
+		s.drainCandidates(batch, 0, s.query.K, func(best []candidate) {
+			if maxBlockCount >= 0 {
+				maxBlockCount -= s.refineMatches(best)
 			}
+		})
+	})
+	return maxBlockCount
+}
+
+// refineMatches adds the finalists among batch, and returns the number of blocks that it has looked through.
+func (s *searcher) refineMatches(batch []candidate) (blockCount int) {
+	s.setRows(batch)
+	for _, row := range s.rows {
+		arena.PrefetchValue(s.index.getState(row))
+	}
+	s.isAccepted = resizeSlice(s.isAccepted, len(batch))
+	s.query.Visibility.TestVisibility(s.rows, s.isAccepted)
+	for i, estimate := range s.estimateScores(s.rows) {
+		row := s.rows[i]
+		estimateError := s.computeEstimateError(row)
+		if s.isAccepted[i] && estimate+estimateError >= s.threshold {
+			rowCap, rowBlockCount := s.findRowCap(row, estimate, estimateError)
+			s.addFinalist(row, estimate, estimateError, s.limitCap(row, rowCap))
+			blockCount += rowBlockCount
 		}
 	}
-	s.drainCandidates(s.candidates, 0, func(batch []candidate) {
-		slices.Sort(batch)
-		s.rows = s.rows[:0]
-		for _, member := range slices.Backward(batch) {
-			s.rows = append(s.rows, member.getRow())
-			arena.PrefetchValue(s.index.getState(member.getRow()))
-		}
-		s.isAccepted = resizeSlice(s.isAccepted, len(batch))
-		s.query.Visibility.TestVisibility(s.rows, s.isAccepted)
-		for i, estimate := range s.estimateScores(s.rows) {
-			estimateError := s.computeEstimateError(s.rows[i])
-			if s.isAccepted[i] && estimate+estimateError >= s.threshold && maxBlockCount >= 0 {
-				rowCap, blockCount := s.findRowCap(s.rows[i], estimate, estimateError)
-				s.addFinalist(s.rows[i], estimate, estimateError, rowCap)
-				maxBlockCount -= blockCount
-			}
-		}
-	})
-	return maxBlockCount >= 0
+	return blockCount
 }
 
 // findRowCap returns the highest cap of the entries of row, or one that limits nothing, and the blocks of their lists.

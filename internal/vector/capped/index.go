@@ -32,10 +32,11 @@ type Index struct {
 	rowCount  atomic.Int64
 
 	// mutex serializes the writers of the tables. Readers take no lock.
-	mutex  sync.Mutex
-	codes  *offheap.Table[int8]
-	states *offheap.Table[rowState]
-	lists  *listTable
+	mutex    sync.Mutex
+	codes    *offheap.Table[int8]
+	sketches *offheap.Table[uint64]
+	states   *offheap.Table[rowState]
+	lists    *listTable
 
 	readerMutex sync.Mutex
 	// readers counts the calls that began after the last call of waitForReaders.
@@ -57,6 +58,7 @@ func NewIndex(ctx context.Context, space Space, encoded []byte) (*Index, error) 
 	x := &Index{
 		directory: d,
 		codes:     offheap.NewTable[int8](space.getWidth(), chunkBytes),
+		sketches:  offheap.NewTable[uint64](countSketchWords(d.getSignWidth()), chunkBytes),
 		states:    offheap.NewTable[rowState](1, chunkBytes),
 		lists:     newListTable(d.centroids.countRows(), d.getSignWidth(), chunkBytes),
 		readers:   new(sync.WaitGroup),
@@ -93,6 +95,9 @@ type EncodedRow struct {
 	codes   []int8
 	state   rowState
 	entries [rowCopyCount]entry
+	// sketch is relative to group.
+	sketch entry
+	group  uint32
 }
 
 // EncodeRow sets encoded from a finite vector of the index's dimension. It does most of the work of an insert, and
@@ -117,6 +122,9 @@ func (x *Index) EncodeRow(vector []float32, encoded *EncodedRow) error {
 	for i, cosine := range s.probe.scoreRows(d.centroids, encoded.state.lists.getLists()) {
 		encoded.entries[i].encode(s.coordinates, d.getCoordinates(lists[i]), cosine, weight)
 	}
+	groupScore := slices.Max(s.groupScores)
+	encoded.group = uint32(slices.Index(s.groupScores, groupScore))
+	encoded.sketch.encode(s.coordinates, d.getGroupCoordinates(encoded.group), float32(groupScore)/capUnit, weight)
 	return nil
 }
 
@@ -124,11 +132,13 @@ func (x *Index) EncodeRow(vector []float32, encoded *EncodedRow) error {
 func (x *Index) AddRow(row uint32, encoded *EncodedRow) error {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	err := errors.Join(x.codes.Grow(int(row)+1), x.states.Grow(int(row)+1), x.lists.reserveBlocks(rowCopyCount))
+	count := int(row) + 1
+	err := errors.Join(x.codes.Grow(count), x.sketches.Grow(count), x.states.Grow(count), x.lists.reserveBlocks(rowCopyCount))
 	if err != nil {
 		return err
 	}
 	copy(x.codes.GetRow(row), encoded.codes)
+	encoded.sketch.storeSketch(x.sketches.GetRow(row), encoded.group)
 	*x.getState(row) = encoded.state
 	for i, list := range encoded.state.lists.getLists() {
 		x.lists.addEntry(list, &encoded.entries[i], row)
@@ -185,7 +195,8 @@ func (x *Index) Compact(ctx context.Context, rows []uint32) error {
 func (x *Index) CountBytes() int {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	return x.directory.countBytes() + x.codes.CountBytes() + x.states.CountBytes() + x.lists.blocks.CountBytes()
+	return x.directory.countBytes() + x.codes.CountBytes() + x.sketches.CountBytes() + x.states.CountBytes() +
+		x.lists.blocks.CountBytes()
 }
 
 // StopReads waits for the running calls of Search and EncodeRow. Later ones fail with ErrClosed.
@@ -200,6 +211,7 @@ func (x *Index) StopReads() {
 func (x *Index) Release() {
 	x.directory.release()
 	x.codes.Release()
+	x.sketches.Release()
 	x.states.Release()
 	x.lists.release()
 }

@@ -31,7 +31,7 @@ type directory struct {
 	groupLists               *listTable
 	memberships              []listSet
 	allGroups, allDirections []uint32
-	// coordinates has those of each centroid.
+	// coordinates has those of each centroid, and then those of each group.
 	coordinates []int16
 }
 
@@ -45,7 +45,7 @@ func newDirectory(ctx context.Context, space Space, source definition) (*directo
 	offheap.Plan(&d.arena, &d.centroids.codes, len(source.centroids.codes))
 	offheap.Plan(&d.arena, &d.groups.codes, len(source.groups.codes))
 	offheap.Plan(&d.arena, &d.directions.codes, len(source.directions.codes))
-	offheap.Plan(&d.arena, &d.coordinates, len(d.memberships)*d.getSignWidth())
+	offheap.Plan(&d.arena, &d.coordinates, (len(d.memberships)+len(d.allGroups))*d.getSignWidth())
 	err := d.arena.Commit()
 	if err == nil {
 		copy(d.centroids.codes, source.centroids.codes)
@@ -93,12 +93,12 @@ func (d *directory) fillGroups(ctx context.Context) error {
 	}
 	var encoded entry
 	p := newProbe(d.space, &d.mixer)
-	groupCoordinates := make([]int16, d.getSignWidth())
 	for group, lists := range members {
 		if err := d.groupLists.reserveBlocks(len(lists)/kernel.BlockRows + 1); err != nil {
 			return err
 		}
 		p.setCodes(d.groups.getRow(uint32(group)))
+		groupCoordinates := d.getGroupCoordinates(uint32(group))
 		d.projectProbe(&p, groupCoordinates)
 		for i, cosine := range p.scoreRows(d.centroids, lists) {
 			encoded.encode(d.getCoordinates(lists[i]), groupCoordinates, cosine, 1)
@@ -110,6 +110,10 @@ func (d *directory) fillGroups(ctx context.Context) error {
 
 func (d *directory) getCoordinates(list uint32) []int16 {
 	return d.coordinates[int(list)*d.getSignWidth():][:d.getSignWidth()]
+}
+
+func (d *directory) getGroupCoordinates(group uint32) []int16 {
+	return d.getCoordinates(uint32(len(d.memberships)) + group)
 }
 
 func (d *directory) countBytes() int { return d.arena.Size() + d.groupLists.blocks.CountBytes() }

@@ -106,10 +106,14 @@ type searcher struct {
 	codeMargin                 float64
 	// estimateError is the margin of the int8 estimate of a row of weight 1.
 	estimateError float32
-	candidates    []candidate
+	// sketchQuery is set in a filtered search.
+	sketchQuery sketchQuery
+	candidates  []candidate
 
 	// The remaining fields are scratch memory.
 	roundTasks, batchTasks []kernel.ScanTask
+	matches                []uint32
+	sketchCaps             []int16
 	slotCandidates         []candidate
 	roundCaps              []int16
 	rows                   []uint32
@@ -171,6 +175,9 @@ func (s *searcher) beginSearch(query Query) {
 	s.steepOffset = s.meanScore + int32(steepMargin*distance) - referenceTerm - bestTerm
 	s.shallowOffset = s.meanScore + int32(shallowMargin*distance)
 	s.codeMargin = minCodeMargin + float64(codeMarginStep*float64(query.Effort))
+	if query.Matches != nil {
+		s.sketchQuery.setQuery(&s.scanner, query.Effort)
+	}
 	s.reset(query.K)
 }
 
@@ -243,13 +250,13 @@ func (s *searcher) scanRound() {
 }
 
 // drainCandidates passes the candidates whose bound is at least the threshold plus lead to refine, the highest first,
-// and returns the others that may still qualify. Each batch may raise the threshold.
-func (s *searcher) drainCandidates(candidates []candidate, lead int32, refine func(batch []candidate)) []candidate {
+// and returns the others that may still qualify. Each batch, of at first batchRows, may raise the threshold.
+func (s *searcher) drainCandidates(candidates []candidate, lead int32, batchRows int, refine func([]candidate)) []candidate {
 	candidates = kernel.KeepKeys(candidates, newCandidate(0, s.capThreshold))
 	// The candidates from start to end may still qualify. Those after them wait for a later call.
 	start := 0
 	end := len(candidates)
-	for batchRows := max(refineBatchRows, s.query.K); ; batchRows += batchRows / 4 {
+	for ; ; batchRows += batchRows / 4 {
 		pivot := newCandidate(0, saturateInt16(int32(s.capThreshold)+lead))
 		end = start + kernel.PartitionKeys(candidates[start:end], pivot)
 		if start == end {
@@ -263,12 +270,17 @@ func (s *searcher) drainCandidates(candidates []candidate, lead int32, refine fu
 	return slices.Delete(candidates, 0, start)
 }
 
+// setRows sets s.rows to those of batch.
+func (s *searcher) setRows(batch []candidate) {
+	s.rows = s.rows[:0]
+	for _, member := range batch {
+		s.rows = append(s.rows, member.getRow())
+	}
+}
+
 func (s *searcher) refineCandidates(lead int32) {
-	s.candidates = s.drainCandidates(s.candidates, lead, func(batch []candidate) {
-		s.rows = s.rows[:0]
-		for _, member := range batch {
-			s.rows = append(s.rows, member.getRow())
-		}
+	s.candidates = s.drainCandidates(s.candidates, lead, max(refineBatchRows, s.query.K), func(batch []candidate) {
+		s.setRows(batch)
 		// The rows that reach the threshold move to the front.
 		count := 0
 		for i, estimate := range s.estimateScores(s.rows) {
@@ -283,7 +295,7 @@ func (s *searcher) refineCandidates(lead int32) {
 		s.query.Visibility.TestVisibility(s.rows[:count], s.isAccepted)
 		for i, isVisible := range s.isAccepted {
 			if isVisible {
-				s.addFinalist(s.rows[i], s.estimates[i], s.computeEstimateError(s.rows[i]), batch[i].getBound())
+				s.addFinalist(s.rows[i], s.estimates[i], s.computeEstimateError(s.rows[i]), s.limitCap(s.rows[i], batch[i].getBound()))
 			}
 		}
 	})

@@ -131,7 +131,7 @@ func rankEveryRow(x *Index, query Query, vectors [][]float32) []rankedRow {
 			rowCap = max(rowCap, entryCap)
 		}
 		s.reset(1)
-		s.addFinalist(row, s.estimateScores([]uint32{row})[0], s.computeEstimateError(row), rowCap)
+		s.addFinalist(row, s.estimateScores([]uint32{row})[0], s.computeEstimateError(row), s.limitCap(row, rowCap))
 		finalists = s.appendFinalists(finalists, scale)
 	}
 	return rankFinalists(x.directory.space, query, vectors, finalists)
@@ -319,12 +319,15 @@ func TestRankingHasFixedBits(t *testing.T) {
 			x := buildIndex(t, space, encoded, vectors, listIndexes(rowCount))
 			for effort := range EffortCount {
 				query := Query{Vector: drawVector(nil), K: 100, Effort: effort, Visibility: newFullRowSet(rowCount)}
+				if effort%2 == 1 {
+					query.Matches = newFullRowSet(rowCount).encodeMatches()
+				}
 				for _, ranked := range searchRows(t, x, query, vectors) {
 					require.NoError(t, binary.Write(checksum, binary.LittleEndian, ranked))
 				}
 			}
 		}
-		require.Equal(t, "4ef9ade5", fmt.Sprintf("%08x", checksum.Sum32()), kernels.Name)
+		require.Equal(t, "dbf9c157", fmt.Sprintf("%08x", checksum.Sum32()), kernels.Name)
 	}
 }
 
@@ -355,4 +358,29 @@ func TestMalformedDefinitionsAreRefused(t *testing.T) {
 		_, err := NewIndex(t.Context(), space, malformed)
 		require.ErrorIs(t, err, ErrInvalidDefinition, name)
 	}
+}
+
+func TestSketchEstimatesTheScoreWithinItsMargin(t *testing.T) {
+	const rowCount = 2000
+	random := rand.New(rand.NewPCG(6, 6))
+	space := Space{Dimension: 384, Kernels: kernel.Supported()[0]}
+	draw := vectortest.NewClustered(384, 40, 0.5)
+	vectors := drawVectors(random, draw, rowCount)
+	x := buildIndex(t, space, trainDefinition(t, space, rowCount, vectors), vectors, listIndexes(rowCount))
+	s := newSearcher(x)
+	query := Query{Vector: draw(random), K: 1, Effort: 30, Matches: newFullRowSet(rowCount).encodeMatches()}
+	s.probe.setVector(query.Vector)
+	s.beginSearch(query)
+	var cappedCount int
+	var excessSum float32
+	for row, sketchCap := range s.appendSketchCaps(nil, listIndexes(rowCount)) {
+		excess := float32(sketchCap)/capUnit - computeScore(space, query.Vector, vectors[row])
+		excessSum += excess
+		if excess < 0 {
+			cappedCount++
+		}
+	}
+	// The margin is 2.25 standard deviations of about 0.035.
+	require.Less(t, cappedCount, rowCount/25)
+	require.InDelta(t, 0.08, excessSum/rowCount, 0.02)
 }

@@ -66,8 +66,9 @@ type Set struct {
 	subtractCenter     func(values *float64, weight float64, center *float32, centerGain float64, length int, signs *byte) (squares, absoluteSum float64)
 	dotExact           func(left *float64, right *float32, length int) float64
 
-	multiplyCodes func(rows **int8, count int, query *int16, width int, products *int32)
-	scanEntries   func(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
+	multiplyCodes    func(rows **int8, count int, query *int16, width int, products *int32)
+	scanEntries      func(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
+	measureDistances func(rows **uint64, count int, planes *uint64, wordCount int, results *uint64)
 }
 
 // Supported returns the sets that this CPU can run, the fastest first.

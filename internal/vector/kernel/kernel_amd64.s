@@ -5460,6 +5460,73 @@ line:
 	VZEROUPPER
 	RET
 
+// func measureDistancesAVX2(rows **uint64, count int, planes *uint64, wordCount int, results *uint64)
+// Requires: AVX, AVX2, MMX+
+TEXT ·measureDistancesAVX2(SB), NOSPLIT, $0-40
+	MOVQ         rows+0(FP), AX
+	MOVQ         count+8(FP), CX
+	MOVQ         planes+16(FP), DX
+	MOVQ         wordCount+24(FP), BX
+	MOVQ         results+32(FP), SI
+	MOVQ         $0x0000000f, DI
+	VMOVQ        DI, X0
+	VPBROADCASTB X0, Y0
+
+	// bitCounts has the number of set bits of each nibble, and shifts the numbers 0 to 3.
+	MOVQ        $0x0302020102010100, DI
+	VMOVQ       DI, X1
+	MOVQ        $0x0403030203020201, DI
+	VPINSRQ     $0x01, DI, X1, X1
+	VINSERTI128 $0x01, X1, Y1, Y1
+	MOVQ        $0x03020100, DI
+	VMOVQ       DI, X2
+	VPMOVZXBQ   X2, Y2
+	VPXOR       Y3, Y3, Y3
+
+row:
+	MOVQ (AX), DI
+	MOVQ 192(AX), R8
+	XORQ R9, R9
+
+line:
+	PREFETCHT0 (R8)(R9*8)
+	ADDQ       $0x00000008, R9
+	CMPQ       R9, BX
+	JLE        line
+	VPXOR      Y4, Y4, Y4
+	MOVQ       DX, R8
+	XORQ       R9, R9
+
+word:
+	VPBROADCASTQ 8(DI)(R9*8), Y5
+	VPXOR        (R8), Y5, Y5
+	VPSRLW       $0x04, Y5, Y6
+	VPAND        Y0, Y5, Y5
+	VPAND        Y0, Y6, Y6
+	VPSHUFB      Y5, Y1, Y5
+	VPSHUFB      Y6, Y1, Y6
+	VPADDB       Y5, Y6, Y5
+	VPSADBW      Y3, Y5, Y5
+	VPADDQ       Y5, Y4, Y4
+	ADDQ         $0x00000020, R8
+	INCQ         R9
+	CMPQ         R9, BX
+	JL           word
+	VPSLLVQ      Y2, Y4, Y4
+	VEXTRACTI128 $0x01, Y4, X6
+	VPADDQ       X6, X4, X4
+	VPSHUFD      $0x4e, X4, X6
+	VPADDQ       X6, X4, X4
+	MOVQ         (DI), DI
+	MOVQ         DI, (SI)
+	VMOVQ        X4, 8(SI)
+	ADDQ         $0x00000010, SI
+	ADDQ         $0x00000008, AX
+	DECQ         CX
+	JG           row
+	VZEROUPPER
+	RET
+
 // func runPeakVNNI(iterationCount int)
 // Requires: AVX, AVX512VNNI
 TEXT ·runPeakVNNI(SB), NOSPLIT, $0-8

@@ -113,4 +113,7 @@ func scanEntriesAVX512(tasks *byte, count int, tables *byte, width int, sumGain 
 //go:noescape
 func scanEntriesAVX2(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
 
+//go:noescape
+func measureDistancesAVX2(rows **uint64, count int, planes *uint64, wordCount int, results *uint64)
+
 func runPeakVNNI(iterationCount int)

@@ -46,6 +46,7 @@ func main() {
 	generateMultiplyCodes("multiplyCodesAVX2", YMM)
 	generateScanEntries("scanEntriesAVX512", ZMM, VPANDD)
 	generateScanEntries("scanEntriesAVX2", YMM, func(operands ...Op) { VPAND(operands[0], operands[1], operands[2]) })
+	generateMeasureDistances()
 	generatePeak()
 	Generate()
 }
