@@ -36,6 +36,14 @@ func buildDefinition(t testing.TB, index *Index, encoded []byte) *ApproximateInd
 	return built
 }
 
+func compilePredicate(t testing.TB, text string) *predicate.Program {
+	source, err := predicate.Parse(text)
+	require.NoError(t, err)
+	program, refusal := predicate.Compile("", source, predicate.InSearchQuery)
+	require.Nil(t, refusal)
+	return program
+}
+
 // describeHits returns what must not depend on the host.
 func describeHits(hits []Hit) (descriptions []string) {
 	for _, hit := range hits {
@@ -49,7 +57,8 @@ func sortByRank(hits []Hit) {
 }
 
 // One index has the definition from the start and is merged, one gets it late, and one has only the portable kernels
-// and no merge. The expected result is the full ranking of an index without filters, restricted by the model.
+// and no merge. The expected result is the ranking of all rows, restricted by the model. Having a filter is part of the
+// ranking, so that of a filtered query comes from a filter that every row matches.
 func TestApproximateResultsDependOnlyOnTheQualifyingRows(t *testing.T) {
 	for _, metric := range []Metric{Cosine, InnerProduct} {
 		t.Run(fmt.Sprint("metric ", metric), func(t *testing.T) {
@@ -92,10 +101,15 @@ func TestApproximateResultsDependOnlyOnTheQualifyingRows(t *testing.T) {
 						Generation: floor + random.Uint64N(generation-floor+1), Vector: draw(random), K: len(m.rows),
 						Effort: random.IntN(MaxEffort + 1), Approximate: approximates[0], Payloads: allPayloads,
 					}
+					filters := drawFilters(random)
+					maxPrice := []int{1000, 1000, 500, 50, 5, 0}[random.IntN(6)]
+					if len(filters) > 0 || maxPrice < 1000 {
+						query.Predicate = compilePredicate(t, "price < 1000")
+					}
 					ranking := m.search(query)[0]
 					require.NoError(t, ranking.Err)
-					query.Filters = drawFilters(random)
-					maxPrice := []int{1000, 1000, 500, 50, 5, 0}[random.IntN(6)]
+					query.Predicate = nil
+					query.Filters = filters
 					exactScores := map[string]float32{}
 					for _, hit := range m.searchByBruteForce(query) {
 						if prices[string(hit.Payload)] < maxPrice {
@@ -108,9 +122,8 @@ func TestApproximateResultsDependOnlyOnTheQualifyingRows(t *testing.T) {
 					})
 					require.Len(t, expected, len(exactScores))
 					if maxPrice < 1000 {
-						source, err := predicate.Parse(fmt.Sprint([]string{"price < ", "not price >= "}[random.IntN(2)], maxPrice))
-						require.NoError(t, err)
-						query.Predicate, _ = predicate.Compile("", source, predicate.InSearchQuery)
+						comparison := []string{"price < ", "not price >= "}[random.IntN(2)]
+						query.Predicate = compilePredicate(t, fmt.Sprint(comparison, maxPrice))
 					}
 					query.K = 1 << random.IntN(6)
 					for position := range m.indexes {
