@@ -38,6 +38,7 @@ import (
 	"github.com/bilmora/genpin/internal/membership/membershippb"
 	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/timing"
+	"github.com/bilmora/genpin/internal/wal"
 )
 
 // RunFunc is the entry point of a role. It registers its services, calls Serve, and returns once ctx has ended.
@@ -122,7 +123,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	}
 	n := &Node{
 		Config: config, Spec: spec, Name: name, Timing: timing.NewProfile(),
-		FS:                cmp.Or(options.FS, vfs.Default),
+		FS:                cmp.Or(options.FS, wal.NewDirectFS(vfs.Default)),
 		Metrics:           prometheus.NewRegistry(),
 		UnsafeSkipMembers: options.UnsafeSkipMembers,
 		health:            health.NewServer(),

@@ -20,8 +20,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/bilmora/genpin/internal/reclaim"
-
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -39,6 +37,9 @@ const (
 	maxZeroFillBytes = 1 << 20
 	largeWriteBytes  = 128 << 10
 )
+
+// segmentCategory tells a file system that the writer of a log opens a file. See NewDirectFS.
+const segmentCategory vfs.DiskWriteCategory = "log-segment"
 
 var zeros [maxZeroFillBytes]byte
 
@@ -68,7 +69,6 @@ type Log struct {
 	file        vfs.File
 	fileLength  uint32
 	written     Position
-	evictor     reclaim.Evictor
 	removeMutex wait.Mutex
 
 	mutex         sync.Mutex
@@ -207,7 +207,6 @@ func (l *Log) syncBatches() error {
 	}
 	l.markSynced()
 	// The marker is not synced. If it survives, it proves that the last batch is not a torn tail.
-	l.evictor.Advance(l.file.Fd(), int64(l.written.getOffset()))
 	return l.writeMarker(l.written)
 }
 
@@ -281,12 +280,11 @@ func (l *Log) beginSegment() error {
 	if err := WriteFile(l.fs, path, encodeSegmentHeader(sealed+1, length)); err != nil {
 		return err
 	}
-	file, err := l.fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	file, err := l.fs.OpenReadWrite(path, segmentCategory)
 	if err != nil {
 		return err
 	}
 	previous := l.file
-	l.evictor = reclaim.Evictor{}
 	l.file, l.fileLength, l.written = file, segmentHeaderBytes, makePosition(sealed+1, segmentHeaderBytes)
 	l.mutex.Lock()
 	l.sealedLengths[sealed] = length
