@@ -68,6 +68,7 @@ func newRoleCommand(role role) *cobra.Command {
 					return fmt.Errorf("node %q has the role %s in %s, not %s", name, spec.Role, configPath, role.name)
 				}
 				node.TuneRuntime(config, spec)
+				go scaleProcessors(command.Context(), spec)
 			}
 			return node.RunProcess(command.Context(), config, name, options, role.run)
 		},
