@@ -109,6 +109,13 @@ func (a *Arena) PrefetchBlock(address Address, length int) {
 	Prefetch(block[:min(length, len(block))])
 }
 
+// PrefetchBoundaries prefetches the boundary tags that Free reads for an allocated block of length bytes.
+func (a *Arena) PrefetchBoundaries(address Address, length int) {
+	block := a.getBlock(address)
+	Prefetch(block[:headerBytes])
+	Prefetch(block[getBlockSize(length):][:headerBytes])
+}
+
 // MappedBytes returns the total size of the arena's memory mappings.
 func (a *Arena) MappedBytes() int64 { return a.mappedBytes }
 

@@ -116,20 +116,40 @@ func (e *memoryEngine) prefetchGarbage(floor uint64) {
 	}
 	block := e.garbage.blocks[0]
 	generation := e.garbage.readGeneration
-	hashes := make([]uint64, 0, prefetchCount)
-	for len(hashes) < prefetchCount && block.start < block.end {
+	items := make([]garbageItem, 0, prefetchCount)
+	for len(items) < prefetchCount && block.start < block.end {
 		item, size := block.decodeItem(&e.memory, generation, floor)
 		if size == 0 {
 			break
 		}
-		hashes = append(hashes, item.hash)
+		items = append(items, item)
 		generation = item.generation
 		block.start += size
 	}
 	for stage := range PrefetchStageCount {
-		for _, hash := range hashes {
-			e.prefetchHash(hash, stage)
+		for _, item := range items {
+			e.prefetchHash(item.hash, stage)
 		}
+	}
+	for _, item := range items {
+		e.prefetchSupersededValue(item)
+	}
+}
+
+// prefetchSupersededValue prepares freeing the value that the version of item has replaced, if its key is a single leaf.
+func (e *memoryEngine) prefetchSupersededValue(item garbageItem) {
+	s, tag := e.splitHash(item.hash)
+	index := s.findTag(tag)
+	if !s.hasTag(index, tag) {
+		return
+	}
+	found := decodeRecord(e.memory.Bytes(arena.Address(s.getBucket(index) & addressMask)))
+	if found.height > 0 {
+		return
+	}
+	offset, _ := searchNode(found.root, item.subkey, item.generation-1)
+	if version := entry(found.root[offset:]); len(version) > 0 && version.hasReference() {
+		e.memory.PrefetchBoundaries(version.getAddress(), len(version.getStoredValue(&e.memory)))
 	}
 }
 
