@@ -43,7 +43,7 @@ A throwaway program wrote 40 KB every 15 ms. CPU µs of the process for each wri
 | `pwrite`, `fdatasync`, `pwrite` of the marker | 530–590 | 11–14 | Before |
 | The same, with the processor released (`entersyscallblock`) | 340–480 | 6 | An earlier attempt around `fdatasync` alone gained nothing, because each `pwrite` wakes the monitor thread too |
 | `O_DIRECT` and `RWF_DSYNC` | 500–520 | 14 | |
-| **Both** | 350–360 | 6 | Chosen |
+| **Both** | 350–360 | 6 | Chosen, with `pwrite` and `fdatasync` in place of the flag, so that a trace of a node still shows its syncs |
 | The direct write through io_uring | 90–190 | 1 | Rejected. Its completion runs on the submitting thread, which may by then be blocked in another goroutine's fsync of the backup location. It also took up to three times as long |
 | Through Linux AIO and an `eventfd` | 150–250 | 1–3 | Rejected. A process with an AIO context takes 75 ms longer to exit, and its peers see the closed sockets that much later |
 | As a raw system call | 160–200 | 3 | The floor. A stalled disk would stop the garbage collector, and so the reads |
@@ -62,7 +62,11 @@ The cost is the bytes of fresh memory, not the number of objects.
 **The cause is the one disk.** Three outbox logs, two hosts' logs and the archive take 1.15 GB/s. The quiet machine's virtual disk takes 1.8 GB/s for 2 s, and 1.3 for about 12 s. It then falls to 0.33–0.55 GB/s,
 and visibility falls behind from that second on (p99 37 s through the page cache, 30 s with direct writes; no read failed). The rows are random floats, so compression would not help. With a disk for each node, the busiest writes 0.4 GB/s.
 
-RESULTS
+On a file system in memory the busy machine kept up for 14 s, on 13.7 cores: visibility p50 61 ms, p99 0.5 s. The outbox leader then used 2.4 cores of the 3 that its share of the machine
+allowed. So outbox nodes and feature and graph hosts now raise `GOMAXPROCS` while they are busy, as gateways do. With a retention of 9 s, so that every event is also collected, visibility p99 was 15 s
+before that and 4.9 s after, in one run each on the busy machine. Four feature shards are then the limit.
+
+Collection prefetches the boundary tags of the values that it frees. `BenchmarkApplyAndCollect` takes 1.8, 1.8 and 2.0 µs an event instead of 2.2, 2.2 and 1.9, which is near the noise.
 
 A shard has one writer, which applies about 650,000 events/s, and less while it collects. The shards of a host are applied and collected concurrently, so a host uses at most a core for each shard.
 Several writers in one shard would need an arena for each; `genpin shards split` gives the same.
