@@ -20,6 +20,8 @@ import (
 type backupSummary struct {
 	// trimGeneration is the oldest backup that a restore may need, and at most the trim generation of the head.
 	trimGeneration uint64
+	// retentionGeneration is the oldest backup that a restore within archive_retention may need, and at most trimGeneration.
+	retentionGeneration uint64
 	// newestGeneration is the oldest of the shards' newest backups, among the shards that have one, or 0.
 	newestGeneration uint64
 	// missingErr names a shard that lacks the backups which its host has reported, or is nil.
@@ -56,7 +58,7 @@ func (a *Archive) MarkIfBackupsAreCurrent(head *outboxpb.Cut) error {
 func (a *Archive) summarizeBackups(
 	ctx context.Context, history *backup.History, headTrimGeneration uint64,
 ) (*backupSummary, error) {
-	summary := &backupSummary{trimGeneration: headTrimGeneration}
+	summary := &backupSummary{trimGeneration: headTrimGeneration, retentionGeneration: headTrimGeneration}
 	_, path := a.getHead()
 	segments := a.GetSegments()
 	findArchivedGeneration := sync.OnceValues(func() (uint64, error) {
@@ -69,7 +71,9 @@ func (a *Archive) summarizeBackups(
 			return nil, err
 		}
 		for shard, identity := range shards {
-			backups, err := history.GetBackups(identity).ListUsableBackups(ctx)
+			repository := history.GetBackups(identity)
+			repository.SetRetention(a.config.ArchiveRetention)
+			backups, err := repository.ListUsableBackups(ctx)
 			if err != nil {
 				return nil, err
 			}
@@ -78,7 +82,12 @@ func (a *Archive) summarizeBackups(
 			if err != nil {
 				return nil, err
 			}
+			retentionStart, err := repository.FindRetentionStart(ctx, backups)
+			if err != nil {
+				return nil, err
+			}
 			summary.trimGeneration = min(summary.trimGeneration, required)
+			summary.retentionGeneration = min(summary.retentionGeneration, required, retentionStart.Generation)
 			var newest uint64
 			if len(backups) > 0 {
 				newest = backups[0].Generation
@@ -131,6 +140,10 @@ func (a *Archive) getBackupSummary() backupSummary {
 // GetConfirmedTrimGeneration returns the generation through which this node may discard, which is 0 until it has listed
 // the backups.
 func (a *Archive) GetConfirmedTrimGeneration() uint64 { return a.getBackupSummary().trimGeneration }
+
+// GetRetentionGeneration returns the generation before which segments may be removed. Without an archive_retention it is
+// the confirmed trim generation.
+func (a *Archive) GetRetentionGeneration() uint64 { return a.getBackupSummary().retentionGeneration }
 
 // GetBackupGeneration returns the oldest of the shards' newest backups that ConfirmTrimGeneration has listed, or 0.
 func (a *Archive) GetBackupGeneration() uint64 { return a.getBackupSummary().newestGeneration }

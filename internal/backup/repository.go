@@ -21,6 +21,7 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+	"time"
 
 	"gocloud.dev/blob"
 
@@ -62,6 +63,8 @@ type Repository struct {
 	shard *genpinv1.ShardIdentity
 	// erasedGeneration is the argument of SetErasedGeneration.
 	erasedGeneration uint64
+	// retention is the argument of SetRetention.
+	retention time.Duration
 }
 
 // GetBackups returns the backups of a shard of the cluster of h. They share the bucket of h.
@@ -232,7 +235,11 @@ func (r *Repository) removeOldBackups(ctx context.Context, previous Backup) erro
 	if err != nil || len(backups) < RetainedCount {
 		return err
 	}
-	oldestName := min(backups[RetainedCount-1].name, previous.name)
+	retentionStart, err := r.FindRetentionStart(ctx, backups)
+	if err != nil {
+		return err
+	}
+	oldestName := min(backups[RetainedCount-1].name, previous.name, retentionStart.name)
 	backups = slices.DeleteFunc(backups, func(backup Backup) bool { return backup.name < oldestName })
 	for _, key := range keys {
 		if key < oldestName && !isNeededBy(key, backups) {

@@ -70,7 +70,9 @@ func (r *Repository) recordSplit(ctx context.Context) error {
 func (r *Repository) GetHistory() *History { return &History{r.narrow(r.clusterID + "/")} }
 
 func (r *Repository) getRelative(id cluster.ShardID) *Repository {
-	return r.GetHistory().GetBackups(checkpoint.GetRelative(r.shard, id))
+	relative := r.GetHistory().GetBackups(checkpoint.GetRelative(r.shard, id))
+	relative.retention = r.retention
+	return relative
 }
 
 // ListUsableBackups returns the verified backups of the shard and of its ancestors, newest first. They are for OpenBackup only.
@@ -124,7 +126,7 @@ func (r *Repository) RemoveReplacedBackups(ctx context.Context, outboxSetCount i
 }
 
 // isReplaced reports whether each key of the shard is in a descendant, of at most maxSplitCount, that has RetainedCount
-// backups of which the older is not above archivedGeneration.
+// backups of which the older is not above archivedGeneration, and one from before the retention.
 func (r *Repository) isReplaced(ctx context.Context, maxSplitCount uint32, archivedGeneration uint64, path lineage.Lineage) (bool, error) {
 	if r.shard.SplitCount >= maxSplitCount {
 		return false, nil
@@ -136,7 +138,12 @@ func (r *Repository) isReplaced(ctx context.Context, maxSplitCount uint32, archi
 			return false, err
 		}
 		backups = DropSkipped(backups, path)
-		if len(backups) >= RetainedCount && backups[RetainedCount-1].Generation <= archivedGeneration {
+		retentionStart, err := half.FindRetentionStart(ctx, backups)
+		if err != nil {
+			return false, err
+		}
+		hasRetention := retentionStart.Generation != 0
+		if hasRetention && len(backups) >= RetainedCount && backups[RetainedCount-1].Generation <= archivedGeneration {
 			continue
 		}
 		if isReplaced, err := half.isReplaced(ctx, maxSplitCount, archivedGeneration, path); err != nil || !isReplaced {

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
+	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +57,7 @@ type namedBackfill struct {
 }
 
 func newRestoreCommand() *cobra.Command {
-	var configPath string
+	var configPath, target string
 	options := &restore.Options{}
 	command := &cobra.Command{
 		Use:   "restore --config FILE --from LOST_CLUSTER_ID",
@@ -70,6 +72,11 @@ it discards. Until the nodes start, it can be repeated with other flags.`,
 			if err != nil {
 				return err
 			}
+			if command.Flags().Changed("at") {
+				if err := parseRestoreTarget(target, options); err != nil {
+					return err
+				}
+			}
 			options.Logger = slog.New(newLogHandler(command, slog.LevelInfo))
 			manifest, err := restore.Run(command.Context(), config, options)
 			if err != nil {
@@ -80,13 +87,24 @@ it discards. Until the nodes start, it can be repeated with other flags.`,
 	}
 	command.Flags().StringVar(&configPath, "config", "", "cluster file of the new cluster")
 	command.Flags().StringVar(&options.SourceID, "from", "", "cluster_id of the lost cluster")
-	command.Flags().Uint64Var(&options.MaxGeneration, "max-generation", 0, "restore no later generation than this one")
+	command.Flags().StringVar(&target, "at", "", "restore this generation, or the state at a time such as 2027-01-09T14:30:00Z")
 	command.Flags().BoolVar(&options.KeepsLaterWrites, "keep-later-writes", false,
 		"keep what other outbox sets acknowledged after a write that one set has not archived")
 	command.Flags().DurationVar(&options.RetryTimeout, "retry-timeout", restore.DefaultRetryTimeout,
 		"how long to repeat an operation on backup_url that fails")
 	requireFlags(command, "config", "from")
 	return command
+}
+
+func parseRestoreTarget(target string, options *restore.Options) (err error) {
+	options.IsExact = true
+	if options.MaxGeneration, err = strconv.ParseUint(target, 10, 64); err == nil && options.MaxGeneration != 0 {
+		return nil
+	}
+	if options.Time, err = time.Parse(time.RFC3339, target); err != nil || options.Time.IsZero() || options.Time.After(time.Now()) {
+		return fmt.Errorf("--at %q must be a generation, or a past time with its offset, such as 2027-01-09T14:30:00Z", target)
+	}
+	return nil
 }
 
 func newRestoreResult(clusterID string, manifest *outboxpb.RestoreManifest) restoreResult {

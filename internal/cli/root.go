@@ -23,7 +23,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	}
 	root.PersistentFlags().Bool(jsonFlag, false, "print results, errors and logs as lines of JSON")
 	addGroup(root, "Run a cluster:", append([]*cobra.Command{newUpCommand(), newCertificatesCommand(), newShardsCommand(), newBackupsCommand(), newRestoreCommand(), newMemberCommand(), newSiteCommand(), newSkipMemberCommand()}, newRoleCommands()...)...)
-	addGroup(root, "Use a cluster:", newReadCommand(), newMCPCommand(), newAppendCommand(), newEraseCommand(), newBackfillCommand(), newLoadCommand(), newSnapshotCommand(), newExportCommand(), newCaptureCommand(),
+	addGroup(root, "Use a cluster:", newReadCommand(), newMCPCommand(), newAppendCommand(), newEraseCommand(), newBackfillCommand(), newLoadCommand(), newSnapshotCommand(), newExportCommand(), newReplayCommand(), newCaptureCommand(),
 		newStreamCommand(), newSchemaCommand(), newOpenCommand(), newStatusCommand(), newInvalidCommand())
 	root.AddCommand(newVersionCommand())
 	root.SetArgs(arguments)

@@ -74,6 +74,12 @@ type Config struct {
 
 	// ErasureDeadline is 0 for the default. Code reads GetErasureDeadline.
 	ErasureDeadline time.Duration `yaml:"erasure_deadline,omitempty"`
+	// ArchiveRetention is how far back a restore can go, beyond the second-newest backups. It is 0 by default, because
+	// each backup of that time is kept. Set it to replay past reads. See journal/replay.md.
+	ArchiveRetention time.Duration `yaml:"archive_retention,omitempty"`
+	// ReadLogDirectory is where each gateway logs its answers. It is off by default, because it costs CPU and about the
+	// request's size for each read. Set it to see what a caller was told. See journal/replay.md.
+	ReadLogDirectory string `yaml:"read_log_directory,omitempty"`
 
 	// DocumentCacheSize bounds the document bodies that each gateway keeps.
 	DocumentCacheSize ByteSize `yaml:"document_cache_size"`

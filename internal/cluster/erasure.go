@@ -10,6 +10,8 @@ const (
 	defaultErasureDeadline = 24 * time.Hour
 	// A round of erasure takes a retention window before any file can be rewritten, and has less than half the deadline.
 	minRetentionWindowsPerDeadline = 8
+	// A round also waits until its first backups are older than the archive_retention.
+	minArchiveRetentionsPerDeadline = 8
 )
 
 func (c *Config) getMinErasureDeadline() time.Duration {
@@ -25,6 +27,10 @@ func (c *Config) validateErasureDeadline() error {
 	if c.GetErasureDeadline() < c.getMinErasureDeadline() {
 		return fmt.Errorf("erasure_deadline %v must be at least %v, which is %d times lease_ttl + grant_window + margin",
 			c.ErasureDeadline, c.getMinErasureDeadline(), minRetentionWindowsPerDeadline)
+	}
+	if maxRetention := c.GetErasureDeadline() / minArchiveRetentionsPerDeadline; c.ArchiveRetention < 0 || c.ArchiveRetention > maxRetention {
+		return fmt.Errorf("archive_retention %v must be from 0 to %v, which is 1/%d of erasure_deadline",
+			c.ArchiveRetention, maxRetention, minArchiveRetentionsPerDeadline)
 	}
 	return nil
 }

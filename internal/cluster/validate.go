@@ -66,7 +66,7 @@ func (c *Config) complete(baseDirectory string) error {
 	if err != nil {
 		return err
 	}
-	paths := []*string{&c.DataDirectory, &c.Security.TLSDirectory, &c.Security.TokenFile}
+	paths := []*string{&c.DataDirectory, &c.Security.TLSDirectory, &c.Security.TokenFile, &c.ReadLogDirectory}
 	for _, node := range c.ListNodes() {
 		paths = append(paths, &node.DataDirectory)
 	}

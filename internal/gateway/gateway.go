@@ -84,6 +84,11 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 		tracer:       tracer,
 		generations:  newGenerationFeed(),
 	}
+	stopLog, err := reads.startLog(n)
+	if err != nil {
+		return err
+	}
+	defer stopLog()
 	health := &healthReporter{node: n, generations: reads.generations}
 
 	options := loop.Options{

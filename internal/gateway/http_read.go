@@ -74,7 +74,7 @@ func (h *httpReadHandler) serveRead(writer http.ResponseWriter, request *http.Re
 	}
 	defer node.ReleaseResponse(writer)
 	h.service.largeWork.runWork(size, func() {
-		buffers.encoded = r.AppendResponse(slices.Grow(buffers.encoded, size))
+		buffers.encoded = h.service.appendResponse(slices.Grow(buffers.encoded, size), r)
 		c.releaseRead(r)
 		buffers.json, err = read.ResponseFormat.Append(slices.Grow(buffers.json, size+size/4), buffers.encoded)
 	})

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/readlog"
 	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/wire"
 )
@@ -44,6 +48,8 @@ type readService struct {
 	metrics      *metrics
 	tracer       *tracer
 	generations  *generationFeed
+	// log is nil without a read_log_directory.
+	log *readlog.Log
 	// epoch is loop.Status.Epoch.
 	epoch atomic.Uint64
 }
@@ -73,9 +79,40 @@ func (s *readService) serveUnaryRead(_ any, ctx context.Context, decode func(any
 		return nil, err
 	}
 	buffer := direct.BufferPool.Get(max(size, minResponseBufferBytes))
-	s.largeWork.runWork(size, func() { *buffer = r.AppendResponse((*buffer)[:0]) })
+	s.largeWork.runWork(size, func() { *buffer = s.appendResponse((*buffer)[:0], r) })
 	defer c.releaseRead(r)
 	return c.newMessage(buffer), nil
+}
+
+// appendResponse is read.Read.AppendResponse that also logs the read.
+func (s *readService) appendResponse(destination []byte, r *read.Read) []byte {
+	start := len(destination)
+	destination = r.AppendResponse(destination)
+	if s.log != nil {
+		s.log.AddRead(r.CallerName, r.GetEncodedRequest(), destination[start:])
+	}
+	return destination
+}
+
+// startLog opens the gateway's log of reads, if it has one. stop waits until that is written.
+func (s *readService) startLog(n *node.Node) (stop func(), err error) {
+	if n.Config.ReadLogDirectory == "" {
+		return func() {}, nil
+	}
+	s.log, err = readlog.Open(readlog.Options{
+		Directory: filepath.Join(n.Config.ReadLogDirectory, n.Name), ErasureDeadline: n.Config.GetErasureDeadline(),
+		Logger: n.Logger, Metrics: n.Metrics,
+	})
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	var writer sync.WaitGroup
+	writer.Go(func() { s.log.Run(ctx) })
+	return func() {
+		cancel()
+		writer.Wait()
+	}, nil
 }
 
 func (s *readService) getUnaryCaller(ctx context.Context) *caller {

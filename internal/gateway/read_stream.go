@@ -345,7 +345,7 @@ func (r *readStream) appendResults(message []byte, results []*read.Read) []byte 
 			message = wire.AppendMessage(message, fieldnumber.ContextResultError, finished.Err.ToProto())
 		} else {
 			message, responseStart = wire.BeginLargeField(message, fieldnumber.ContextResultResponse)
-			message = finished.AppendResponse(message)
+			message = r.service.appendResponse(message, finished)
 			wire.EndLargeField(message, responseStart)
 		}
 		wire.EndLargeField(message, resultStart)

@@ -59,6 +59,17 @@ func (g *Grant) getRights(required Scope) (*rights, *apierror.Error) {
 	return current, nil
 }
 
+// GetName returns the token's name, or "" if g is nil or revoked.
+func (g *Grant) GetName() string {
+	if g == nil {
+		return ""
+	}
+	if current := g.rights.Load(); current != nil {
+		return current.Name
+	}
+	return ""
+}
+
 // rateMeter admits work while the earlier work is paid for, so one request may be of any size.
 type rateMeter struct {
 	mutex     sync.Mutex

@@ -70,6 +70,8 @@ type Header struct {
 	// These fields belong to the caller.
 	ID          uint64
 	Traceparent string
+	// CallerName is that of the caller's token, or empty.
+	CallerName  string
 	UnsentBytes int
 	IsPing      bool
 	// GateDelay is how long the request waited behind those of other streams before the gateway read it.
@@ -145,8 +147,12 @@ func (f *Factory) Decode(encoded []byte, now, timeout time.Duration) *Read {
 	return r
 }
 
-// CheckGrant sets Err unless grant permits the decoded read.
+// GetEncodedRequest returns the request, which is valid until Release.
+func (r *Read) GetEncodedRequest() []byte { return r.encoded }
+
+// CheckGrant sets CallerName, and Err unless grant permits the decoded read.
 func (r *Read) CheckGrant(grant *security.Grant) {
+	r.CallerName = grant.GetName()
 	if r.Err == nil {
 		r.Err = grant.AdmitRead(r.hasFeatures, r.featureQuery.Groups)
 	}

@@ -53,7 +53,7 @@ func (a *Archiver) needsBackupListing(head *outboxpb.Cut, age time.Duration) boo
 func (a *Archiver) findRemovalEnd() uint64 {
 	// The newest segment stays, because it has the streams.
 	segments := a.config.Archive.GetSegments()
-	end := min(a.config.Archive.GetConfirmedTrimGeneration(), segments.GetEnd())
+	end := min(a.config.Archive.GetRetentionGeneration(), segments.GetEnd())
 	if !a.isWriter.Load() || len(segments) == 0 || segments[0].Through >= end {
 		return 0
 	}

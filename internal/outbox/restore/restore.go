@@ -33,6 +33,10 @@ type Options struct {
 	SourceID string
 	// MaxGeneration bounds the restored generation, unless it is 0.
 	MaxGeneration uint64
+	// Time, unless it is zero, sets MaxGeneration to the newest generation that was archived by then.
+	Time time.Time
+	// IsExact refuses to restore an earlier generation than MaxGeneration.
+	IsExact bool
 	// KeepsLaterWrites continues past the writes that an outbox set has not archived. The result then has transactions
 	// without those that were acknowledged before them.
 	KeepsLaterWrites bool
@@ -73,6 +77,14 @@ func restoreCluster(ctx context.Context, config *cluster.Config, options *Option
 		return nil, err
 	}
 	defer lost.history.Close()
+	if !options.Time.IsZero() {
+		options.MaxGeneration, err = retryRead(ctx, options, func(ctx context.Context) (uint64, error) {
+			return lost.history.GetArchive(0).FindGenerationAt(ctx, lost.objects.archives[0], options.Time)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
 	isRepetition := previous != nil && previous.MaxGeneration == options.MaxGeneration &&
 		previous.KeepsLaterWrites == options.KeepsLaterWrites
 	if isRepetition {
@@ -107,10 +119,14 @@ func restoreObjects(ctx context.Context, config *cluster.Config, lost *source, o
 	if err != nil {
 		limit := lost.options.MaxGeneration
 		if oldest := objects.findOldestCommonGeneration(); limit != 0 && limit < oldest {
-			err = fmt.Errorf("--max-generation %d is below generation %d, the oldest that the backups reach",
+			err = fmt.Errorf("generation %d is below generation %d, the oldest that the backups reach",
 				limit, oldest)
 		}
 		return nil, err
+	}
+	if lost.options.IsExact && selected.generation != lost.options.MaxGeneration {
+		return nil, fmt.Errorf("generation %d cannot be restored; the newest before it that can is %d",
+			lost.options.MaxGeneration, selected.generation)
 	}
 	lost.options.Logger.Info("copying backups and archive", "generation", selected.generation, "oldest_backup",
 		selected.oldestBackup)

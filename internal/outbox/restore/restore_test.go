@@ -220,7 +220,7 @@ func TestMaxGenerationBeforeTheBackupsIsRefused(t *testing.T) {
 	c.writeBackups(5)
 	earlier := c.requireRestore(Options{})
 	_, err := c.runRestore(Options{MaxGeneration: 4})
-	require.ErrorContains(t, err, "--max-generation 4 is below generation 5")
+	require.ErrorContains(t, err, "generation 4 is below generation 5")
 	require.Equal(t, earlier.Genesis.HistoryId, c.requireRestore(Options{}).Genesis.HistoryId)
 }
 

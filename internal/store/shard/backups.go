@@ -173,6 +173,7 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	}
 	defer history.Close()
 	repository := history.GetBackups(s.Identity)
+	repository.SetRetention(s.node.Config.ArchiveRetention)
 	backups, err := s.listBackups(current.Lifetime, repository)
 	if err != nil {
 		return err

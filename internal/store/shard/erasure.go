@@ -107,7 +107,8 @@ func (s *Shard) isErasureBackupDue(current *View) bool {
 		return false
 	}
 	timing := s.getErasureTiming()
-	isLate := erased < round.generation || time.Since(round.startTime) >= timing.GetBackupDelay()
+	// The older backups go only once a newer one is older than the retention.
+	isLate := erased < round.generation || time.Since(round.startTime) >= timing.GetBackupDelay()-s.node.Config.ArchiveRetention
 	// Of several backups of one generation, any two may be the ones that are kept.
 	return isLate && current.Generation > s.erasure.unerasedGeneration &&
 		time.Since(s.backupSchedule.attemptedAt) >= timing.GetTickInterval()

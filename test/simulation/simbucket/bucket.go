@@ -37,10 +37,12 @@ type Bucket struct {
 	mutex         sync.Mutex
 	objects       Objects
 	isUnavailable bool
+	// writeTimes has the time of each key's last upload.
+	writeTimes map[string]time.Time
 }
 
 // New returns an empty bucket.
-func New() *Bucket { return &Bucket{objects: Objects{}} }
+func New() *Bucket { return &Bucket{objects: Objects{}, writeTimes: map[string]time.Time{}} }
 
 // GetObjects returns a snapshot.
 func (b *Bucket) GetObjects() Objects {

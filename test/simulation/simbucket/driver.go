@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"gocloud.dev/blob/driver"
 	"gocloud.dev/gcerrors"
@@ -41,7 +42,9 @@ func (c *connection) getObject(ctx context.Context, key string) (content []byte,
 
 func (c *connection) Attributes(ctx context.Context, key string) (*driver.Attributes, error) {
 	content, err := c.getObject(ctx, key)
-	return &driver.Attributes{Size: int64(len(content))}, err
+	c.bucket.mutex.Lock()
+	defer c.bucket.mutex.Unlock()
+	return &driver.Attributes{Size: int64(len(content)), ModTime: c.bucket.writeTimes[key]}, err
 }
 
 // ListPaged returns a single page.
@@ -85,6 +88,7 @@ func (c *connection) NewTypedWriter(ctx context.Context, key, _ string, options 
 				return errExists
 			}
 			objects[key] = content
+			c.bucket.writeTimes[key] = time.Now()
 			return nil
 		})
 	}
