@@ -19,5 +19,18 @@
 
 The steal time differs too much between the contended rows to rank them. Wrong guess: that the choice of CPUs does not matter. The kernel packs the load generator and other programs onto the lowest ones, where the first layout had put the gateways.
 
-**Choice: no pinning.** It is the best setting on a quiet machine, by about 0.6 ms at the median and 1.5 at p99, but it fixes each process's capacity. Real vectors need more than the four CPUs that a document host gets here, a restart
+**First choice: no pinning.** It is the best setting on a quiet machine, by about 0.6 ms at the median and 1.5 at p99, but it fixes each process's capacity. Real vectors need more than the four CPUs that a document host gets here, a restart
 loads on two, and a node cannot know what else runs on its machine. An operator who knows can set `CPUAffinity=` in the units.
+
+## Preferred CPUs
+
+[read-latency.md](read-latency.md) then showed that nothing else comes near pinning: 1.3 and 4.4 ms against 2.0 and 5.9. So the objections were met instead.
+
+| Objection | Answer |
+|---|---|
+| It fixes a process's capacity | A node leaves its CPUs after 200 ms above 80% |
+| A node cannot know what else runs | The signal is the idle time of those CPUs in `/proc/stat`, so another program's load, a second cluster's and steal time count like its own |
+| A restart loads on two CPUs | A node starts unconfined, and returns only after 1 s in which its load would have fitted |
+
+Rejected: the threads' run-queue times as the signal, which takes a file for each thread. An idle node reads nothing and has no preference, so neither do most tests' clusters.
+A surge is still confined for up to 400 ms. With six nodes on six CPUs nothing is confined; there, a CPU for the gateway alone gave 10.8 ms at 48,000 reads/s against 13.7, and 10.1 against 6.7 at 40,000 (one run each).

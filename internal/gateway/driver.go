@@ -261,6 +261,7 @@ func (d *driver) writeOutput(output *stepOutput) {
 	}
 	for _, oversized := range output.oversized {
 		oversized.read.Err = nil
+		d.overflow.largeWork.announceWork()
 		d.overflow.submitReads(oversized.caller, d.overflow.isOverloaded.Load(), oversized.read)
 	}
 	*output = stepOutput{
@@ -291,6 +292,7 @@ func (d *driver) addResult(owner any, r *read.Read) {
 		d.output.oversized = append(d.output.oversized, result{caller: c, read: r})
 		return
 	}
+	r.PrefetchResults()
 	r.UnsentBytes = r.GetRetainedBytes()
 	c.unsent.acquireBytes(c, r.UnsentBytes)
 	d.output.results = append(d.output.results, result{caller: c, read: r})

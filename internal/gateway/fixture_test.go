@@ -92,7 +92,7 @@ func newFixtureWithLoops(t *testing.T, minLoopCount int) *fixture {
 		}
 	}
 	run := func(ctx context.Context, n *node.Node) error {
-		return runGateway(ctx, n, newUnsentResults(), func(pool *loopPool) { pool.scaler.MinCount = minLoopCount })
+		return RunWithLoops(ctx, n, func() int { return minLoopCount })
 	}
 	f.instances["gateway-0"] = nodetest.Start(t, config, "gateway-0", run, nil)
 	f.instances["gateway-0"].WaitUntilServing()

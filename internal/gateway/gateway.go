@@ -30,8 +30,8 @@ const (
 	processorsPerLoop = 2
 )
 
-// messageInterval bounds the CPU that a loop and the servers spend on its messages. See journal/gateway-loops.md.
-const messageInterval = 100 * time.Microsecond
+// messageInterval bounds the CPU that a loop and the servers spend on its messages. See journal/read-latency.md.
+const messageInterval = 50 * time.Microsecond
 
 // largeTimeSlice is the loop.Options.TimeSlice of large reads.
 const largeTimeSlice = 20 * time.Millisecond
@@ -39,6 +39,12 @@ const largeTimeSlice = 20 * time.Millisecond
 // Run runs a gateway until ctx ends. It reports that it is serving while it reaches the coordinators and the stores.
 func Run(ctx context.Context, n *node.Node) error {
 	return runGateway(ctx, n, newUnsentResults(), func(*loopPool) {})
+}
+
+// RunWithLoops is Run with at least getLoopCount main loops, which it calls about ten times a second. It is for
+// simulations, in which steps take no time, so that no load would start a second loop.
+func RunWithLoops(ctx context.Context, n *node.Node, getLoopCount func() int) error {
+	return runGateway(ctx, n, newUnsentResults(), func(pool *loopPool) { pool.getMinLoopCount = getLoopCount })
 }
 
 // runGateway lets tests observe unsent, and configure the loops.
@@ -104,7 +110,12 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 		TimeSlice:           largeTimeSlice,
 		OnLeader:            func(int) {},
 		OnPublication:       func(uint64) {},
-		OnStatus:            func(status loop.Status) { reads.metrics.recordStatus(largeLoop, status) },
+		OnStatus: func(status loop.Status) {
+			reads.metrics.recordStatus(largeLoop, status)
+			if status.ReadCount > 0 {
+				large.largeWork.announceWork()
+			}
+		},
 	}
 	if err := large.start(ctx, n.Dialer, options); err != nil {
 		return err

@@ -30,6 +30,8 @@ type loopPool struct {
 	selected atomic.Pointer[[]*driver]
 	// options are those of the loops after the first.
 	options loop.Options
+	// getMinLoopCount is nil outside tests.
+	getMinLoopCount func() int
 
 	// updateMutex orders the start of a loop against updates and stop. It is never taken within a step.
 	updateMutex wait.Mutex
@@ -97,8 +99,11 @@ func (p *loopPool) rescale(ctx context.Context) (readCount int) {
 		busyTime += time.Duration(member.driver.busyTime.Swap(0))
 		readCount += member.readCount
 	}
+	if p.getMinLoopCount != nil {
+		p.scaler.MinCount = p.getMinLoopCount()
+	}
 	p.scaler.ObservePeriod(busyTime, now-p.scaledAt)
-	p.processors.rescale(p.scaler.GetCount(), now-p.scaledAt)
+	p.processors.rescale(p.scaler.GetCount(), p.overflow.largeWork.hasNewWork.Swap(false), now-p.scaledAt)
 	p.scaledAt = now
 	for index, member := range p.members {
 		if index < p.scaler.GetCount() || member.readCount > 0 {

@@ -13,14 +13,18 @@ type processorScaler struct {
 	processTime time.Duration
 }
 
-// rescale ends a period that took elapsed. It leaves a processor beside those of loopCount loops.
-func (s *processorScaler) rescale(loopCount int, elapsed time.Duration) {
+// rescale ends a period that took elapsed. Several loops, or one beside large work, get one more processor than
+// loopCount. A lone loop at a low load has a single one, on which no goroutine wakes another thread.
+func (s *processorScaler) rescale(loopCount int, hasLargeWork bool, elapsed time.Duration) {
 	processTime := node.GetProcessTime()
 	// Reads wait for a processor well before all are busy.
 	const headroomDivisor = 4
 	busyTime := processTime - s.processTime
 	s.processTime = processTime
-	s.scaler.MinCount = loopCount + 1
+	s.scaler.MinCount = loopCount
+	if loopCount > 1 || hasLargeWork {
+		s.scaler.MinCount++
+	}
 	s.scaler.MaxCount = node.GetMaxProcessorCount()
 	s.scaler.ObservePeriod(busyTime+busyTime/headroomDivisor, elapsed)
 	node.RequestProcessors(s.scaler.GetCount())

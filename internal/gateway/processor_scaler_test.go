@@ -9,13 +9,15 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 )
 
-func TestProcessorsFollowTheProcessAndLeaveOneBesideTheLoops(t *testing.T) {
+func TestProcessorsFollowTheProcessTheLoopsAndLargeWork(t *testing.T) {
 	var processors processorScaler
-	processors.rescale(1, 1000*time.Hour)
+	processors.rescale(1, false, 1000*time.Hour)
+	require.Equal(t, 1, processors.scaler.GetCount())
+	processors.rescale(1, true, 1000*time.Hour)
 	require.Equal(t, 2, processors.scaler.GetCount())
-	processors.rescale(3, 1000*time.Hour)
+	processors.rescale(3, false, 1000*time.Hour)
 	require.Equal(t, 4, processors.scaler.GetCount())
 	processors.processTime -= time.Hour
-	processors.rescale(1, time.Second)
+	processors.rescale(1, false, time.Second)
 	require.Equal(t, max(node.GetMaxProcessorCount(), 2), processors.scaler.GetCount())
 }

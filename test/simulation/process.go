@@ -16,7 +16,6 @@ import (
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/coordinator"
 	"github.com/bilmora/genpin/internal/fault"
-	"github.com/bilmora/genpin/internal/gateway"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox"
 	"github.com/bilmora/genpin/internal/store"
@@ -36,7 +35,7 @@ var runFuncs = map[cluster.Role]node.RunFunc{
 	cluster.RoleOutbox:      outbox.Run,
 	cluster.RoleCoordinator: coordinator.Run,
 	cluster.RoleStore:       store.Run,
-	cluster.RoleGateway:     gateway.Run,
+	cluster.RoleGateway:     runGateway,
 }
 
 // process is the goroutines of one node. It implements supervisor.Process, fault.Process and wait.SimulatedProcess.

@@ -1,0 +1,50 @@
+# Where a read's latency goes
+
+**Problem.** On `local` a read has about 0.2 ms of work on its critical path, a median of 2.3 ms and a p99 of 6 to 9.
+
+Figures are single runs of 3 to 5 s with 100,000 customers, on 32 otherwise idle virtual CPUs of a Zen 3. The p99 of one setting varies by about 0.5 ms. No run had a wrong answer.
+The variants were patches of a few lines, and are not committed.
+
+## By stage
+
+A patch stamped each write to shared memory, each message of a loop and each read. 30,000 reads/s, in µs:
+
+| Stage | p50 | p90 | p99 |
+|---|--:|--:|--:|
+| From a write until the other process reads it, on any of the links | 45–95 | 250–450 | 840–1,700 |
+| A graph host's batch; its round trip | 95; 530 | 280; 1,300 | 1,400; 3,400 |
+| A document host's batch of 4 searches; its round trip | 330; 760 | 780; 1,500 | 1,500; 3,400 |
+| A confirmation | 400 | 1,000 | 2,700 |
+| A read within the gateway | 1,630 | 3,300 | 8,300 |
+
+The tracing itself lengthened the tail. A wake-up across idle CPUs takes 18 µs ([shared-memory.md](shared-memory.md)). But by `schedstat` about five threads were waiting in the kernel's run queues at any time, beside 20 idle CPUs.
+**The tail is the kernel queueing woken threads behind running ones,** four to eight times a read. The confirmation is not on the critical path. Of the slowest reads in a pinned run, 15% had a filter, 7% looked up a body and 6% were restarted.
+
+## Each change alone
+
+| Variant | p50 ms | p99 ms | Server cores | Gateway cores | |
+|---|--:|--:|--:|--:|---|
+| 100 µs between messages, two processors | 2.2, 2.3 | 6.0, 6.9 | 8.5, 9.3 | 2.1, 2.2 | Before |
+| 40 µs | 1.9 | 5.5 | 9.1 | 2.5 | Kept, as 50 µs, which the rows below have |
+| 20 µs, and no wait for tokens to accumulate | 1.9 | 5.4 | 9.7 | 2.6 | No further gain |
+| Each process on its own CPUs | 1.3 | 4.4 | 8.8 | 2.5 | Kept, as [preferred CPUs](cpu-pinning.md) |
+| The generator's checker yields to any thread that wakes | 2.0 | 5.1 | 9.7 | 2.6 | Kept. It runs for 5 ms of every 20 |
+| The checker runs every 2 ms instead | 2.1 | 5.9 | 9.6 | 2.5 | No |
+| Long time slices for document hosts, or short ones for gateways, beside that checker | 1.9–2.0 | 5.0–5.1 | 9.4–9.9 | 2.6–2.7 | No gain |
+| Fewer processors for the hosts | 1.7 | 6.1 | 9.2 | 2.6 | No |
+| One processor for a gateway | 1.5 | 6.0 | 8.5 | 1.7 | Only at low load; see below |
+| And it polls without sleeping | 1.4 | 5.7 | 8.7 | 2.0 | No |
+| At 100 µs, hosts and coordinators wait in a futex without giving up their processor | 2.3 | 8.6 | 7.8 | 2.0 | No: other goroutines then waited up to 30 ms |
+
+Wrong guesses: that a pipe's wake-up pulls the reader onto the writer's CPU, for a futex had the same delays; and that scheduler priorities could replace placement.
+
+## One processor
+
+With two processors, the idle one waits in the poller and is woken for every input, only to leave it in the loop's inbox. One processor saves a third of a gateway's CPU time. A scaler that kept it up to 95% and
+tried it again at intervals was built and dropped:
+
+- CPU time does not show saturation on a busy machine. On `peer` at 48,000 reads/s the one thread ran for 80% and waited for a CPU for 18%, and the p99 was 94 ms against 14 with two.
+- A saturated single processor rarely reaches the poller, so responses wait for tens of milliseconds behind new requests.
+
+So a gateway has one processor only below 0.68 cores, and adds one at once for a large read. On `peer` at 15,000 reads/s that is 0.6 cores against 0.8.
+A poller of our own for each loop would have that gain at every load. It was not built, because neither the simulation nor the race detector could run it.
