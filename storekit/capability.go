@@ -30,6 +30,8 @@ const (
 	// ApproximateSearch stands for a recall and keywords in the schema. An adapter always lacks it, because every replica
 	// must rank with the same code, so it belongs in missing_capabilities and in the arguments of conformance.Run.
 	ApproximateSearch = cluster.CapabilityApproximateSearch
+	// Erasure needs nothing from a Backend. Only a replica that does not use package server can lack it.
+	Erasure = cluster.CapabilityErasure
 )
 
 // CapabilityLister is the optional method of a Backend that has capabilities.

@@ -62,6 +62,7 @@ func Run(t *testing.T, store genpinv1.Store, start StartFunc, missingCapabilitie
 		"AppliesPredicates":           testAppliesPredicates,
 		"SearchesNamedVectors":        testSearchesNamedVectors,
 		"HoldsOwnDocuments":           testHoldsOwnDocuments,
+		"ErasesEntity":                testErasesEntity,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -85,6 +86,10 @@ type suite struct {
 func newSuite(t *testing.T, store genpinv1.Store, start StartFunc, missingCapabilities []storekit.Capability) *suite {
 	c := storetest.NewCluster(t, store, func(config *cluster.Config) {
 		config.Checkpoint = cluster.Checkpoint{Interval: 500 * time.Millisecond, LogSize: cluster.MiB}
+		config.LeaseTTL = time.Second
+		config.GrantWindow = 100 * time.Millisecond
+		config.Margin = 100 * time.Millisecond
+		config.ErasureDeadline = 10 * time.Second
 		config.Stores.Document.MissingCapabilities = missingCapabilities
 		for _, kind := range cluster.StoreKinds {
 			config.GetStore(kind).HistoryBudget = historyBudgetBytes

@@ -24,6 +24,10 @@ type model map[string]map[string][]modelVersion
 func (m model) applyGeneration(generation uint64, content Generation, backfillGeneration uint64) {
 	for index, mutation := range slices.Concat(content.Live, content.Backfill) {
 		key, subkey, isBackfill := string(mutation.Key), string(mutation.Subkey), index >= len(content.Live)
+		if storewire.IsErasure(mutation.Subkey) {
+			m.applyErasure(key, generation)
+			continue
+		}
 		if m[key] == nil {
 			m[key] = map[string][]modelVersion{}
 		}
