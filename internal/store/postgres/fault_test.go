@@ -160,6 +160,8 @@ func TestHostKeepsMovedShardsAcrossRestarts(t *testing.T) {
 	waitForShard(0)
 	c.AssignShard(name, 1, true)
 	waitForShard(1)
+	// The coordinator never trims past a shard, so shard 0 must have the head too.
+	c.WaitUntil("shard 0 has the head", func() bool { return c.GetShardReport(name, 0).GetDurableGeneration() == c.GetHead() })
 
 	// No directive names the shard to the restarted host, and only its schema has the trimmed generations.
 	c.TrimLog(c.GetHead())
