@@ -76,6 +76,9 @@ func holdSplits(c *simulation.Cluster, nodes ...string) (release func()) {
 // TestSplitSurvivesPowerLossAtEachStep stops every host at the step, so that no sibling hides a loss.
 func TestSplitSurvivesPowerLossAtEachStep(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("the test simulates a cluster under load")
+	}
 	steps := []struct {
 		failpoint string
 		skipCount uint32
@@ -113,6 +116,9 @@ func TestSplitSurvivesPowerLossAtEachStep(t *testing.T) {
 // TestSplitsOutlastWrongDisks returns a host from before two splits, empties the coordinators, and then all hosts of a store.
 func TestSplitsOutlastWrongDisks(t *testing.T) {
 	t.Parallel()
+	if testing.Short() {
+		t.Skip("the test simulates a cluster under load")
+	}
 	simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
 		c.Audit(func() {
 			time.Sleep(time.Second)
