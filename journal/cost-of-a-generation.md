@@ -71,6 +71,8 @@ Collection prefetches the boundary tags of the values that it frees. `BenchmarkA
 A shard has one writer, which applies about 650,000 events/s, and less while it collects. The shards of a host are applied and collected concurrently, so a host uses at most a core for each shard.
 Several writers in one shard would need an arena for each; `genpin shards split` gives the same.
 
+The quiet machine loaded the 4,000,000 customers of `local` in 61 s, where 150 million in 20 minutes need twice that rate. It writes about 30 GB to that disk, so the same limit is likely.
+
 ## The tail, and the pause of 0.6 s
 
 Quiet, `local` with 4,000,000 customers for 80 s, which include checkpoints, backups, merges of the vector index, the first collection, and discards of up to 390 MB/s: read p99 6.6 ms, p99.9 9.9 ms, visibility p99 34 ms.
