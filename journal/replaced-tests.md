@@ -93,6 +93,11 @@ The deleted tests of `pebble` were compared by their assertions.
 | `TestInjectedPartitionHoldsSharedBytes` | Writes use the socket until the injector's queue is empty | It transfers until one uses the memory |
 | `TestPartitionTimesCallsOutInsteadOfFailingThem` | The gateway dialed the host before that listened | The host starts first |
 
+## The oracle of filtered approximate searches
+
+`TestApproximateResultsDependOnlyOnTheQualifyingRows` now takes the expected ranking of a filtered query from a filter that matches every row, because having a filter became part of the ranking.
+A second model read the change: the seeds and the exact comparison are the same, and the result must still not depend on which rows the filter excludes.
+
 ## A test that assumed an order which a rollback does not keep
 
 `TestDiscardedCutsOfAnotherSetAreNotMerged` failed once in CI under the race detector: the value was "right", the discarded write, after "later" had been acknowledged.

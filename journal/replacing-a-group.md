@@ -36,6 +36,7 @@ Documents are not hidden: every search would have to skip them, and they would c
 | Spark escapes a quote with a backslash | An error that names the row and Spark's option |
 | A spreadsheet shortens a long id to `8.94902E+18` | An error. Two SIM cards would otherwise share an id |
 | `#N/A` or `NaN` among numbers | An error. Inference would have made the feature a string for good |
+| `1.200` in a file with semicolons was read as 1.2, and one `1,200` made its feature a string | Errors, found by loading a hundred variants of a sample |
 | A Delta table's directory has the files of deleted rows | Refused |
 
 `internal/tablefile/testdata/write_files.py` wrote the fixtures with pandas 3.1, DuckDB 2.0 and Spark 4.3. The spreadsheet cases were typed from the formats' descriptions, not saved by one.

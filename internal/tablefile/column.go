@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strconv"
 	"unicode/utf8"
@@ -28,6 +29,8 @@ const (
 	fractionSyntax
 	// commaFractionSyntax is "0,5" in a file that semicolons delimit.
 	commaFractionSyntax
+	// groupedSyntax is "1.200" in such a file, which may be a thousand times that.
+	groupedSyntax
 	// exponentSyntax is "8.94902E+18", as a spreadsheet shortens a long number.
 	exponentSyntax
 	numberListSyntax
@@ -39,7 +42,7 @@ const (
 	formattedSyntax
 
 	anyIntegerSyntax  = integerSyntax | largeIntegerSyntax
-	anyFractionSyntax = fractionSyntax | commaFractionSyntax | exponentSyntax
+	anyFractionSyntax = fractionSyntax | commaFractionSyntax | groupedSyntax | exponentSyntax
 	anyNumberSyntax   = anyIntegerSyntax | anyFractionSyntax | wholeFloatSyntax | float32Syntax | float64Syntax | decimalSyntax
 )
 
@@ -50,6 +53,8 @@ var placeholders = map[string]bool{
 	"#REF!": true,
 }
 
+var groupedPattern = regexp.MustCompile(`^-?[1-9]\d{0,2}\.\d{3}$`)
+
 var boolByText = map[string]bool{"true": true, "True": true, "TRUE": true, "false": false, "False": false, "FALSE": false}
 
 // column has what inspection has found in all files.
@@ -58,8 +63,10 @@ type column struct {
 	syntax syntax
 	// dimension is the length of the first list of numbers.
 	dimension int
-	// exponentRow locates the first value of exponentSyntax.
+	// These locate the first value of exponentSyntax, of groupedSyntax, and the first text that has more than digits.
 	exponentRow string
+	groupedRow  string
+	textRow     string
 	// unusableErr is set if a file has the column in a type that cannot be read, or lacks it.
 	unusableErr error
 }
@@ -122,7 +129,13 @@ func (c *column) addUntypedValue(text []byte, hasDecimalComma bool, locateRow fu
 	if found&exponentSyntax != 0 && c.exponentRow == "" {
 		c.exponentRow = locateRow()
 	}
-	if found != 0 || c.syntax&textSyntax != 0 {
+	if found == fractionSyntax && hasDecimalComma && groupedPattern.Match(text) {
+		found = groupedSyntax
+		if c.groupedRow == "" {
+			c.groupedRow = locateRow()
+		}
+	}
+	if found != 0 || c.textRow != "" {
 		c.syntax |= found
 		return
 	}
@@ -132,8 +145,33 @@ func (c *column) addUntypedValue(text []byte, hasDecimalComma bool, locateRow fu
 	case (text[0] == '[' || text[0] == '{') && jsontext.Value(text).IsValid():
 		c.addJSONValue(text)
 	case !placeholders[string(text)]:
-		c.syntax |= textSyntax
+		c.addText(text, locateRow)
 	}
+}
+
+func (c *column) addText(text []byte, locateRow func() string) {
+	c.syntax |= textSyntax
+	if c.textRow == "" && len(bytes.TrimLeft(text, "+0123456789")) > 0 {
+		c.textRow = locateRow()
+	}
+}
+
+// checkNumbers refuses numbers that can be read in two ways.
+func (c *column) checkNumbers() error {
+	if c.groupedRow != "" && c.syntax&(fractionSyntax|wholeFloatSyntax|textSyntax) == 0 {
+		return fmt.Errorf("%s: column %q has a number like 1.200, whose point may separate thousands; "+
+			"save the file without thousands separators, or with commas between its cells", c.groupedRow, c.name)
+	}
+	return nil
+}
+
+// checkNewFeature refuses to make a string of a feature that has numbers, because its type could never change.
+func (c *column) checkNewFeature() error {
+	if c.textRow != "" && c.syntax&anyNumberSyntax != 0 {
+		return fmt.Errorf("%s: column %q has a text here, and numbers in other rows; correct the value, "+
+			"or give the feature the type string in the schema or the mapping's types", c.textRow, c.name)
+	}
+	return nil
 }
 
 // addJSONValue records a valid list or object.

@@ -22,6 +22,8 @@ type csvFormat struct {
 	textFile
 	delimiter rune
 	hasHint   bool
+	// hasSpaces is set if a space follows each delimiter of the header.
+	hasSpaces bool
 }
 
 // newCSVFormat takes as the delimiter the one that is most frequent in the header, outside quotes.
@@ -38,7 +40,8 @@ func newCSVFormat(input textFile, firstLine []byte) csvFormat {
 		}
 	}
 	delimiter := slices.MaxFunc([]rune{',', ';', '\t', '|'}, func(x, y rune) int { return counts[x] - counts[y] })
-	return csvFormat{textFile: input, delimiter: delimiter}
+	hasSpaces := counts[delimiter] > 0 && bytes.Count(firstLine, []byte{byte(delimiter), ' '}) >= counts[delimiter]
+	return csvFormat{textFile: input, delimiter: delimiter, hasSpaces: hasSpaces && delimiter != '\t'}
 }
 
 // getBytes returns the bytes of text, which must not be modified.
@@ -52,6 +55,7 @@ func (f csvFormat) readRecords(
 		limited := &io.LimitedReader{R: text, N: maxRowBytes}
 		records := csv.NewReader(limited)
 		records.Comma = f.delimiter
+		records.TrimLeadingSpace = f.hasSpaces
 		records.ReuseRecord = true
 		records.FieldsPerRecord = -1
 		if f.hasHint {
@@ -71,7 +75,7 @@ func (f csvFormat) readRecords(
 			}
 			lineNumber, _ := records.FieldPos(0)
 			switch {
-			case !slices.ContainsFunc(cells, func(cell string) bool { return cell != "" }):
+			case !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" }):
 			case cellCount == 0:
 				cellCount = len(cells)
 				err = f.parseHeader(int64(lineNumber), cells, visitHeader)

@@ -84,6 +84,7 @@ func (p *objectParser) visitFields(line []byte, visit func(name []byte, kind jso
 }
 
 func (f jsonLinesFormat) inspect(ctx context.Context, table *Table) (rowCount int64, _ []string, err error) {
+	locateRow := func() string { return fmt.Sprintf("%s: row %d", f.name, rowCount+1) }
 	visitField := func(name []byte, kind jsontext.Kind, text []byte) {
 		found := table.columnByName[string(name)]
 		if found == nil {
@@ -92,13 +93,13 @@ func (f jsonLinesFormat) inspect(ctx context.Context, table *Table) (rowCount in
 		switch kind {
 		case '"':
 			if !placeholders[string(text)] {
-				found.syntax |= textSyntax
+				found.addText(text, locateRow)
 			}
 		case '[', '{':
 			found.addJSONValue(text)
 		case 'n':
 		default:
-			found.addUntypedValue(text, false, func() string { return f.name })
+			found.addUntypedValue(text, false, locateRow)
 		}
 	}
 	err = f.readObjects(ctx, visitField, func(int64) error { return table.countInspectedRow(ctx, &rowCount) })

@@ -151,11 +151,21 @@ func (t *Table) SelectColumns(uses []mapping.ColumnUse) error {
 				return err
 			}
 		}
+		for _, name := range use.NewFeatureColumns {
+			if err := t.columnByName[name].checkNewFeature(); err != nil {
+				return err
+			}
+		}
 		for _, name := range use.StringColumns {
 			t.columnByName[name].syntax |= textSyntax
 		}
 	}
 	t.columns = slices.DeleteFunc(t.columns, func(found *column) bool { return !isUsed[found.name] })
+	for _, found := range t.columns {
+		if err := found.checkNumbers(); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -93,6 +93,11 @@ func TestSpreadsheetFilesGiveTheSameRows(t *testing.T) {
 	requireNodes(t, sameNodes, "id", writeFile(t, encoded))
 }
 
+func TestTypedFileReadsLikeACleanOne(t *testing.T) {
+	requireNodes(t, `[{"id": 1, "a": 0.5, "b": "x, y"}]`, "id", writeFile(t, "id, a, b\n  \n1, 0.5, \"x, y\"\n"))
+	requireNodes(t, `[{"id": 1, "a": 1.2}, {"id": 2, "a": 0.25}]`, "id", writeFile(t, "id;a\n1;1.200\n2;0.250\n"))
+}
+
 func TestParquetTypesHaveTheTextsOfCapture(t *testing.T) {
 	for _, path := range []string{"testdata/typed/duckdb.parquet", "testdata/typed/spark"} {
 		requireNodes(t, `[{"fee": -12.5, "total": "-123456789012345678901.25", "day": "1969-12-31", "ratio": 0.1,
@@ -130,6 +135,8 @@ func TestBadInputNamesItsRowAndCause(t *testing.T) {
 		"id,a\n1,x\n2,caf\xe9\n":      `input:3: column "a": the value is not UTF-8`,
 		"id,a\n1,\"x\\\"y\"\n":        "input:2: extraneous or missing",
 		"id,a\n1,2\n8.94902E+18,3\n":  `input:3: column "id" is part of an id, but a spreadsheet has rounded`,
+		"id;a\n1;7\n2;1.200\n":        `input:3: column "a" has a number like 1.200`,
+		"id,a\r1,2\r":                 "CR alone",
 		"id,id\n1,2\n":                `input:1: the header has column "id" twice`,
 		"{\"id\": 1}\n\n{\"id\": ":    "input:3: expected one JSON object",
 		`{"id": 1} {"id": 2}`:         "input:1: expected one JSON object on the line: text follows",

@@ -69,6 +69,8 @@ func detectTextFormat(ctx context.Context, input textFile) (detected format, err
 		switch {
 		case bytes.IndexByte(firstLine, 0) >= 0:
 			return errors.New("expected Parquet, or CSV or JSON Lines that is plain or compressed with gzip")
+		case bytes.IndexByte(bytes.TrimRight(firstLine, "\r"), '\r') >= 0:
+			return errors.New("its lines end with CR alone; save it with LF or CRLF")
 		case bytes.HasPrefix(firstLine, []byte{'['}):
 			return errors.New("expected one JSON object on each line, not a list")
 		case bytes.HasPrefix(firstLine, []byte{'{'}):

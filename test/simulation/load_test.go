@@ -78,6 +78,7 @@ func TestLoadAddsRowsAndReplacesAGroup(t *testing.T) {
 		for content, expected := range map[string]string{
 			"id,score,extra\n4,0.5,1\n5,high,1\n": `bad.csv:3: features "c-5": column "score"`,
 			"id,score\n4,0.5\n,0.5\n":             "bad.csv:3: the row gives no item",
+			"id,extra\n4,7\n5,\"1,200\"\n":        `bad.csv:3: column "extra" has a text here`,
 			"id,score\n":                          "has no row",
 			"key,score\n4,0.5\n":                  `the input has the columns ["key" "score"]`,
 		} {

@@ -52,6 +52,7 @@ type field struct {
 	cellIndex   int
 	// isTypeDeclared is true if the mapping file sets featureType, and so asks for rounding to a float type.
 	isTypeDeclared bool
+	isTypeAdopted  bool
 	// isLabel distinguishes a document's labels from its properties.
 	isLabel bool
 }
@@ -69,6 +70,8 @@ type ColumnUse struct {
 	VectorColumn string
 	// StringColumns become a text or a feature of type string.
 	StringColumns []string
+	// NewFeatureColumns become a feature whose type neither the mapping file nor AdoptFeatureTypes has set.
+	NewFeatureColumns []string
 }
 
 // Bind resolves the table's mappings. onInvalid gets OutcomeMarked or OutcomeOmitted for each invalid value.
@@ -228,6 +231,9 @@ func (b *Binding) ListColumnUses() []ColumnUse {
 			use.StringColumns = listNames([]int{item.textIndex})
 		}
 		for _, bound := range item.fields {
+			if item.kind == featureKind && !bound.isTypeDeclared && !bound.isTypeAdopted {
+				use.NewFeatureColumns = append(use.NewFeatureColumns, b.columns[bound.columnIndex].Name)
+			}
 			if item.kind == featureKind && bound.featureType == genpinv1.ColumnType_COLUMN_TYPE_STRING {
 				use.StringColumns = append(use.StringColumns, b.columns[bound.columnIndex].Name)
 			}
@@ -247,6 +253,7 @@ func (b *Binding) AdoptFeatureTypes(current *genpinv1.Schema) {
 			bound := &item.fields[position]
 			if index := findFeatureColumn(group, bound.name); index >= 0 && !bound.isTypeDeclared {
 				bound.featureType = group.Columns[index].Type
+				bound.isTypeAdopted = true
 			}
 		}
 	}
