@@ -70,3 +70,33 @@ have outlasted `REPLICA IDENTITY FULL`.
 
 `--skip-lost-records` would stay in a unit file, and make every later loss silent. Deleting the stream is one deliberate act, and
 needed no new mechanism.
+
+## Throughput
+
+`go test -run '^$' -bench Capture -benchtime 1x ./test/kafka -records 1500000`: a backlog of records with 50 columns, in lz4, in six
+partitions of one Apache Kafka 4.3.1 broker, from the start of the process until a read says that all are visible. One outbox
+partition, files in memory, on a shared machine of 32 cores with priority over its other load. Debezium's records are
+synthetic updates without `before`, ten to a transaction.
+
+| Records | Events/s, each run | Capture's CPU, µs/event | Peak, MiB |
+|---|---|---|---|
+| JSON | 354,000; 339,000; 343,000 | 18 to 19 | 427 |
+| Avro | 365,000; 372,000; 348,000 | 20 to 21 | 470 |
+| Debezium's JSON | 284,000; 267,000; 281,000 | 27 to 30 | 534 |
+| The same with a schema of 5 kB in each record | 173,000; 170,000 | 30 to 33 | 792 |
+| ... with pooled buffers for decompression | 207,000; 213,000; 213,000 | 28 to 31 | 790 |
+
+Only the last row has the pool, and its runs came later, on a less busy machine. The client decompresses each broker's batches in one
+goroutine, which is the likely limit there; it was not profiled.
+
+Converting a JSON record first took 30 µs, half of it in proving that a float holds each number. Where the feature may round
+fractions and holds every integer of that size, no proof is needed: 12 µs. Reading Avro without the step through JSON was not built,
+since that step costs 2 µs.
+
+## Other runs with the real connector
+
+- With offsets saved every 30 ms and batches of 3, nine kills of the connector during transactions of 2,000 rows, five of them with
+  capture: 9,465 reads saw 268 commits, each whole. The test in CI saves offsets only at a clean stop instead, so that its verdict
+  does not depend on where Debezium resumes.
+- Without `REPLICA IDENTITY FULL`, an unchanged `vector` or `real[]` arrives as null, and `text`, `jsonb`, `bytea` and `uuid[]` as the
+  placeholders of `toast.go`. With `event.converting.failure.handling.mode=fail`, the vector ends the connector's task instead.

@@ -95,6 +95,9 @@ func (a *attempt) run(ctx context.Context) (err error) {
 			for fetched := range unconverted {
 				fetched.err = c.convertChunk(ctx, fetched)
 				close(fetched.converted)
+				for _, converted := range fetched.records {
+					converted.Recycle()
+				}
 			}
 			return nil
 		})
@@ -241,7 +244,7 @@ func (a *attempt) queueChunk(ctx context.Context, fetched *chunk) error {
 	if err := errors.Join(fetched.err, checkIdentity(t, fetched.topicID, len(t.partitions))); err != nil {
 		return err
 	}
-	p := t.partitions[fetched.records[0].Partition]
+	p := t.partitions[fetched.partitionIndex]
 	if a.transactions != nil {
 		a.transactions.observeChanges(fetched.changes)
 	}

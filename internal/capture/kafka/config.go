@@ -60,6 +60,7 @@ func (c Config) listClientOptions() ([]kgo.Opt, error) {
 		// A partition that ends in the marker of a transaction would otherwise never reach its end offset.
 		kgo.KeepControlRecords(),
 		kgo.ConsumeResetOffset(kgo.NoResetOffset()),
+		kgo.WithPools(&bufferPool{}),
 		kgo.FetchMaxWait(fetchMaxWait),
 		kgo.FetchMaxBytes(maxFetchBytes),
 		kgo.MetadataMinAge(reconnectDelay),

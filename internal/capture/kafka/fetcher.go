@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -23,9 +24,11 @@ const (
 
 // chunk is some consecutive records of one partition.
 type chunk struct {
-	topicIndex int
-	topicID    [16]byte
-	records    []*kgo.Record
+	topicIndex     int
+	topicID        [16]byte
+	partitionIndex int32
+	// records are recycled once they are converted. No change refers to their bytes.
+	records []*kgo.Record
 	// firstRecord is set in the chunk with the first record of a topic that has given no events yet.
 	firstRecord *kgo.Record
 
@@ -34,6 +37,19 @@ type chunk struct {
 	changes   []change
 	err       error
 }
+
+// bufferPool is a kgo.PoolDecompressBytes. The client decompresses each broker's batches in one goroutine, which
+// otherwise also allocates and copies each of them.
+type bufferPool struct{ buffers sync.Pool }
+
+func (p *bufferPool) GetDecompressBytes([]byte, kgo.CompressionCodecType) []byte {
+	if buffer, isReused := p.buffers.Get().(*[]byte); isReused {
+		return *buffer
+	}
+	return nil
+}
+
+func (p *bufferPool) PutDecompressBytes(buffer []byte) { p.buffers.Put(&buffer) }
 
 // fetcher passes the client's records to the converters, and in their order to the main goroutine.
 type fetcher struct {
@@ -69,7 +85,10 @@ func (f *fetcher) sendChunks(ctx context.Context, fetched kgo.FetchTopic) error 
 	topicIndex := slices.Index(f.topicNames, fetched.Topic)
 	for _, part := range fetched.Partitions {
 		for records := range slices.Chunk(part.Records, maxChunkRecordCount) {
-			next := &chunk{topicIndex: topicIndex, topicID: fetched.TopicID, records: records, converted: make(chan struct{})}
+			next := &chunk{
+				topicIndex: topicIndex, topicID: fetched.TopicID, partitionIndex: part.Partition, records: records,
+				converted: make(chan struct{}),
+			}
 			hasValue := func(source *kgo.Record) bool { return source.Value != nil && !source.Attrs.IsControl() }
 			if index := slices.IndexFunc(records, hasValue); index >= 0 && !f.hasRecords[topicIndex] {
 				f.hasRecords[topicIndex] = true
