@@ -99,6 +99,41 @@ func testAvro(t *testing.T, f *fixture) {
 	require.NotContains(t, refused.getOutput()+capture.getOutput(), password)
 }
 
+// envelopeAvroSchema has the properties that Confluent's converter gives to Debezium's types.
+const envelopeAvroSchema = `{"type": "record", "name": "Envelope", "namespace": "shop.public.usage", "fields": [
+	{"name": "before", "default": null, "type": ["null", {"type": "record", "name": "Value", "fields": [
+		{"name": "id", "type": {"type": "int", "connect.default": 0}, "default": 0},
+		{"name": "fee", "type": {"type": "bytes", "scale": 2, "precision": 6, "logicalType": "decimal",
+			"connect.name": "org.apache.kafka.connect.data.Decimal", "connect.parameters": {"scale": "2"}}},
+		{"name": "rate", "type": {"type": "record", "name": "VariableScaleDecimal", "namespace": "io.debezium.data",
+			"fields": [{"name": "scale", "type": "int"}, {"name": "value", "type": "bytes"}],
+			"connect.name": "io.debezium.data.VariableScaleDecimal"}},
+		{"name": "limit", "type": "io.debezium.data.VariableScaleDecimal"},
+		{"name": "seen", "default": 0, "type": [{"type": "long", "connect.name": "io.debezium.time.MicroTimestamp"}, "null"]}
+	]}]},
+	{"name": "after", "default": null, "type": ["null", "Value"]},
+	{"name": "source", "type": {"type": "record", "name": "Source", "fields": [{"name": "connector", "type": "string"}]}},
+	{"name": "op", "type": "string"}]}`
+
+func testAvroEnvelope(t *testing.T, f *fixture) {
+	schemas := startRegistry(t, envelopeAvroSchema)
+	decimal := map[string]any{"scale": 1, "value": []byte{15}}
+	row := map[string]any{"shop.public.usage.Value": map[string]any{
+		"id": 1, "fee": big.NewRat(199, 10), "rate": decimal, "limit": decimal, "seen": map[string]any{"long": int64(1)},
+	}}
+	produce := func(operation string, before, after any) {
+		f.produce(`{"id": 1}`, schemas.encode(t, 0, map[string]any{
+			"before": before, "after": after, "op": operation, "source": map[string]any{"connector": "postgresql"},
+		}))
+	}
+	produce("c", nil, row)
+	f.start("format: avro\n"+strings.Replace(independentMapping, "[note]", "all", 1),
+		[]string{"GENPIN_SCHEMA_REGISTRY_URL=" + schemas.url})
+	f.requireFeatures("1", map[string]any{"fee": 19.9, "rate": 1.5, "limit": 1.5, "seen": "1970-01-01 00:00:00.000001"})
+	produce("d", row, nil)
+	f.requireFeatures("1", nil)
+}
+
 func testTLSAndSASL(t *testing.T, genpin *genpinCluster) {
 	// Its certificate is valid for 127.0.0.1.
 	server := httptest.NewTLSServer(nil)

@@ -28,6 +28,7 @@ func TestRecords(t *testing.T) {
 		"broker_outage":          testBrokerOutage,
 		"changed_mapping":        testChangedMapping,
 		"avro":                   testAvro,
+		"avro_envelope":          testAvroEnvelope,
 		"independent_envelopes":  testIndependentEnvelopes,
 		"missing_metadata":       testMissingMetadata,
 		"stop_and_snapshot":      testStopAndSnapshot,

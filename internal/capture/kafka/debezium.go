@@ -163,7 +163,7 @@ func (c *converter) convertEnvelope(
 	switch operation {
 	case "t":
 		return newRefusal("the table was truncated, and the record does not say which rows it had; use DELETE instead%s",
-			snapshotRemedy)
+			c.getRemedy())
 	case "d":
 		return c.convertDelete(ctx, table, source, before)
 	}
@@ -200,6 +200,14 @@ func (c *converter) convertEnvelope(
 	return c.appendEvents(table, oldRow, c.newRow)
 }
 
+// getRemedy returns how an operator gets past a refused record.
+func (c *converter) getRemedy() string {
+	if c.isTransactional {
+		return snapshotRemedy
+	}
+	return "; then delete the partition's records up to this one" + startOverRemedy
+}
+
 // findIDOutsideKey returns the record's key, and a column of the table's ids that is not in it, or "".
 func (c *converter) findIDOutsideKey(
 	ctx context.Context, table *record.Table, source *kgo.Record,
@@ -222,7 +230,7 @@ func (c *converter) requireKeyIDs(ctx context.Context, table *record.Table, sour
 		return err
 	}
 	return newRefusal("the update lacks the previous value of column %q, which is in an id; "+
-		"run ALTER TABLE %s REPLICA IDENTITY FULL%s", name, table.Binding.Table, snapshotRemedy)
+		"run ALTER TABLE %s REPLICA IDENTITY FULL%s", name, table.Binding.Table, c.getRemedy())
 }
 
 func (c *converter) convertDelete(

@@ -59,7 +59,7 @@ func (r *Registry) parseSchema(
 	ctx context.Context, registered sr.Schema, names *avro.SchemaCache, depth int,
 ) (avro.Schema, error) {
 	if depth > maxReferenceDepth {
-		return nil, NewInvalidError("its references have more than %d levels", maxReferenceDepth)
+		return nil, fmt.Errorf("its references have more than %d levels", maxReferenceDepth)
 	}
 	for _, reference := range registered.References {
 		referenced, err := r.client.SchemaByVersion(ctx, reference.Subject, reference.Version)
@@ -70,11 +70,8 @@ func (r *Registry) parseSchema(
 			return nil, err
 		}
 	}
-	parsed, err := avro.ParseWithCache(registered.Schema, "", names)
-	if err != nil {
-		return nil, NewInvalidError("%v", err)
-	}
-	return parsed, nil
+	// A schema that cannot be parsed concerns all its records, so the error is no InvalidError.
+	return avro.ParseWithCache(registered.Schema, "", names)
 }
 
 // describeRegistryError makes the error of an overloaded or unavailable registry transient. err may be nil.
