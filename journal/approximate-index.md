@@ -234,6 +234,9 @@ Wrong guess: 12 ns a match, the time of its cache miss. The filters of the first
 |---|---|
 | Scan 2; 4; 8 lists at a time | 117.5 → 115; 111; and 111 → 104 in another run |
 | Drop the candidates below the threshold before partitioning | 117.5 → 113.5 |
+| Take a first threshold from the highest caps, found by folding them, before the others become candidates | 105.5 → 96 at effort 25; on `mpnet` 109 → 98 |
+| The Hadamard transform in AVX2 | Not measured alone; it was 2 to 3% of the profile |
+| A binary search without branches among the finalists | No effect |
 | Non-temporal prefetches for the lists of rows; rounds of at most 128 blocks; batches of 20 candidates | No effect |
 
 A list is now runs of adjacent blocks, not a reference for each block. That was not measured by itself.

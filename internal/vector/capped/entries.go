@@ -167,6 +167,17 @@ func padCaps(caps []int16) []int16 {
 	return caps
 }
 
+// findHighCap returns a valid cap that at least minCount of caps reach, and usually four times as many, or else
+// lowestCap. minCount is a power of two up to kernel.MaximaPadding, and len(caps) is padded.
+func (s *scanner) findHighCap(caps []int16, minCount int) int16 {
+	var maxima [kernel.MaximaPadding]int16
+	s.kernels.FoldMaxima(maxima[:], caps)
+	for index, maximum := range maxima {
+		maxima[index&(minCount-1)] = max(maxima[index&(minCount-1)], maximum)
+	}
+	return max(slices.Min(maxima[:minCount]), lowestCap)
+}
+
 // selectSlots appends to slots the indexes of the caps from lowest to highest. len(caps) is padded.
 func (s *scanner) selectSlots(slots []uint32, caps []int16, lowest, highest int16) []uint32 {
 	s.survivors = resizeSlice(s.survivors, len(caps)/kernel.TileRows)

@@ -158,9 +158,7 @@ func (s *searcher) scanMatches(maxBlockCount int) bool {
 	s.sketchCaps = padCaps(s.appendSketchCaps(s.sketchCaps[:0], s.matches))
 	caps := s.sketchCaps
 	// A few hundred of the highest caps give a threshold, which spares most others from being sorted.
-	var maxima [kernel.MaximaPadding]int16
-	s.scanner.kernels.FoldMaxima(maxima[:], caps)
-	floor := max(slices.Min(maxima[:]), lowestCap)
+	floor := s.scanner.findHighCap(caps, kernel.MaximaPadding)
 	maxBlockCount = s.refineSketches(caps, floor, noCap, maxBlockCount)
 	if s.capThreshold < floor {
 		maxBlockCount = s.refineSketches(caps, s.capThreshold, floor-1, maxBlockCount)

@@ -229,7 +229,7 @@ func (s *searcher) scanLists(maxBlockCount int) bool {
 			return true
 		}
 		if s.query.Matches == nil || !s.tryScanSparseRound() {
-			s.scanRound()
+			s.scanRound(int32(typicalMargin))
 		}
 		s.refineCandidates(int32(typicalMargin))
 		maxBlockCount -= len(s.roundTasks)
@@ -237,11 +237,27 @@ func (s *searcher) scanLists(maxBlockCount int) bool {
 	return false
 }
 
-// scanRound adds the matching entries of s.roundTasks that reach the threshold to s.candidates.
-func (s *searcher) scanRound() {
+// scanRound adds the matching entries of s.roundTasks that reach the threshold to s.candidates. lead is that of
+// drainCandidates.
+func (s *searcher) scanRound(lead int32) {
 	s.scanner.interleaveTasks(s.roundTasks)
 	s.roundCaps = s.scanner.scanTasks(s.roundTasks, 0, s.roundCaps)
-	s.slots = s.scanner.selectSlots(s.slots[:0], s.roundCaps, s.capThreshold, noCap)
+	if s.capThreshold > lowestCap {
+		s.addCandidates(s.capThreshold, noCap)
+		return
+	}
+	// The highest caps give a first threshold, which spares most others from being sorted.
+	floor := s.scanner.findHighCap(s.roundCaps, refineBatchRows)
+	s.addCandidates(floor, noCap)
+	s.refineCandidates(lead)
+	if s.capThreshold < floor {
+		s.addCandidates(s.capThreshold, floor-1)
+	}
+}
+
+// addCandidates adds the matching entries of s.roundTasks whose caps are from lowest to highest.
+func (s *searcher) addCandidates(lowest, highest int16) {
+	s.slots = s.scanner.selectSlots(s.slots[:0], s.roundCaps, lowest, highest)
 	for _, slot := range s.slots {
 		if row := getSlotRow(s.roundTasks, slot); s.query.Matches == nil || s.query.Matches.getBit(row) != 0 {
 			s.candidates = append(s.candidates, newCandidate(row, s.roundCaps[slot]))

@@ -35,9 +35,18 @@ func NewMixer(width int) Mixer {
 // MixElements rotates values. Every processor returns the same bits, and encoded definitions depend on them.
 func (m *Mixer) MixElements(values []float32) {
 	length := len(m.weights[0])
-	transformElements(values[:length], m.weights[0])
-	transformElements(values[len(values)-length:], m.weights[1])
+	transform := transformElements
+	if length >= minAcceleratedLength {
+		transform = acceleratedTransform
+	}
+	transform(values[:length], m.weights[0])
+	transform(values[len(values)-length:], m.weights[1])
 }
+
+// acceleratedTransform gives the bits of transformElements for at least minAcceleratedLength values.
+var acceleratedTransform = detectTransform()
+
+const minAcceleratedLength = 8
 
 // transformElements multiplies values by weights and applies the Walsh-Hadamard transform. Its first two levels are unrolled.
 func transformElements(values, weights []float32) {

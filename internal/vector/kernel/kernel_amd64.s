@@ -5527,6 +5527,65 @@ word:
 	VZEROUPPER
 	RET
 
+// func transformAVX2(values *float32, weights *float32, length int)
+// Requires: AVX
+TEXT ·transformAVX2(SB), NOSPLIT, $0-24
+	MOVQ values+0(FP), AX
+	MOVQ weights+8(FP), CX
+	MOVQ length+16(FP), DX
+
+	// The first three levels are within a register.
+	XORQ BX, BX
+
+register:
+	VMOVUPS    (AX)(BX*4), Y0
+	VMULPS     (CX)(BX*4), Y0, Y0
+	VPERMILPS  $0xb1, Y0, Y1
+	VADDPS     Y1, Y0, Y2
+	VSUBPS     Y0, Y1, Y0
+	VBLENDPS   $0xaa, Y0, Y2, Y0
+	VPERMILPS  $0x4e, Y0, Y1
+	VADDPS     Y1, Y0, Y2
+	VSUBPS     Y0, Y1, Y0
+	VBLENDPS   $0xcc, Y0, Y2, Y0
+	VPERM2F128 $0x01, Y0, Y0, Y1
+	VADDPS     Y1, Y0, Y2
+	VSUBPS     Y0, Y1, Y0
+	VBLENDPS   $0xf0, Y0, Y2, Y0
+	VMOVUPS    Y0, (AX)(BX*4)
+	ADDQ       $0x00000008, BX
+	CMPQ       BX, DX
+	JL         register
+	MOVQ       $0x00000008, CX
+
+level:
+	CMPQ CX, DX
+	JGE  done
+	LEAQ (AX)(CX*4), SI
+	XORQ BX, BX
+
+pair:
+	VMOVUPS (AX)(BX*4), Y0
+	VMOVUPS (SI)(BX*4), Y1
+	VADDPS  Y1, Y0, Y2
+	VSUBPS  Y1, Y0, Y0
+	VMOVUPS Y2, (AX)(BX*4)
+	VMOVUPS Y0, (SI)(BX*4)
+
+	// The next index is the next multiple of 8 that lacks the bit of half.
+	ORQ  CX, BX
+	ADDQ $0x00000008, BX
+	ORQ  CX, BX
+	XORQ CX, BX
+	CMPQ BX, DX
+	JL   pair
+	ADDQ CX, CX
+	JMP  level
+
+done:
+	VZEROUPPER
+	RET
+
 // func runPeakVNNI(iterationCount int)
 // Requires: AVX, AVX512VNNI
 TEXT ·runPeakVNNI(SB), NOSPLIT, $0-8

@@ -116,4 +116,7 @@ func scanEntriesAVX2(tasks *byte, count int, tables *byte, width int, sumGain in
 //go:noescape
 func measureDistancesAVX2(rows **uint64, count int, planes *uint64, wordCount int, results *uint64)
 
+//go:noescape
+func transformAVX2(values *float32, weights *float32, length int)
+
 func runPeakVNNI(iterationCount int)
