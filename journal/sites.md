@@ -54,6 +54,11 @@ simulated losses of the leaders' site, the sequencer or a partition split its vo
 trip more between the ranks, none did: appends pause for 0.84 to 0.97 s instead of up to 1.32, and default reads are above 250 ms
 for 0.19 s instead of up to 0.63.
 
+Ranks do not help when the members disagree on the last leader, as a restarted one does. With a site lost, two voters remain, and two pre-votes that cross are both granted, so that the vote
+is split for certain. Their timers then restart together, and split it again. On real processes the restart in `site-loss` delayed an append by 1.3 to 2.2 s. In the simulation, appends paused for 0.9, 1.8, 2.0, 2.8 and 4.4 s,
+and a sixth seed had reads unavailable for 2.0 s. A member now ignores the pre-vote of a higher id while its own is unanswered, unless that log is longer: 0.88 to 1.21 s in eight seeds.
+It does so only for one round trip, because a member that can never win must not block another. Making the survivor forget the last leader was rejected: it separates the second attempts, but not the first.
+
 ## A saturated link (K840)
 
 A slow site passed with a small log. With a log six times its link's bandwidth, publication paused for 3.9 s, an append took

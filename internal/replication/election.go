@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/bilmora/genpin/internal/leadership"
 	"github.com/bilmora/genpin/internal/membership"
@@ -34,6 +35,8 @@ type electionState struct {
 	// firstIndex is that of the entry with which this member last began to lead.
 	firstIndex   uint64
 	campaignTick uint64
+	// preVoteEndTick is when the answers to this member's latest pre-vote are overdue.
+	preVoteEndTick uint64
 	// handoverTerm is that of the latest campaign which a leader has requested.
 	handoverTerm uint64
 
@@ -126,6 +129,17 @@ func (m *member) isBehindLostLink(leader uint64) bool {
 	return reach.HasLostSite && unreachable.contains(leader) && m.configuration.voters.hasQuorum(^unreachable)
 }
 
+// outranksPreVote reports whether request has crossed this member's own pre-vote, and yields to it. Granting each
+// other's would split the vote, for certain among two voters. The lower id wins unless its log is behind.
+func (m *member) outranksPreVote(request *raftpb.Message) bool {
+	if request.GetType() != raftpb.MsgPreVote || m.tickCount >= m.election.preVoteEndTick || request.GetFrom() < m.id {
+		return false
+	}
+	isSameTerm := request.GetTerm() == m.log.hardState.term+1
+	isBehind := entryID{request.GetLogTerm(), request.GetIndex()}.isAfter(m.log.terms.getLast())
+	return isSameTerm && !isBehind
+}
+
 func (m *member) observeSoftState(state *raft.SoftState) {
 	wasLeader := m.election.isLeader
 	m.election.leader, m.election.isLeader = state.Lead, state.RaftState == raft.StateLeader
@@ -157,6 +171,7 @@ func (m *member) tickElection() {
 	if m.tickCount >= m.election.campaignTick {
 		m.resetElectionTimer()
 		if m.configuration.voters.contains(m.id) {
+			m.election.preVoteEndTick = m.tickCount + rankTicks + m.getRoundTripTicks()
 			_ = m.node.Campaign()
 		} else {
 			_ = m.node.ForgetLeader()

@@ -323,7 +323,7 @@ func (m *member) acceptRaftMessage(incoming message) {
 		m.observeCommit(incoming.committed)
 		m.applyConfiguration()
 	}
-	if m.admitVote(incoming) {
+	if m.admitVote(incoming) && !m.outranksPreVote(incoming.raft) {
 		m.receiveRaftMessage(incoming.raft)
 	}
 }
