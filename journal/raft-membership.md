@@ -61,6 +61,9 @@ The whole-cluster scenarios of the first two show the missing wait, not the loss
 Status showed a member that was down only as unreachable, and `non_voters` has it from the first of the two entries. The record check restarted the others in between, and found K25.
 Each member now reports the non-voters of its settled configuration, and status says that a demotion is complete once every peer does so in every group. The leader's word would not do: a follower that has not learned of the commit still waits.
 
+A sweep over seeds then found two more such races, each in 2 of the first few. A member knew of the commit only in memory, so killing both lost that; it now reports the demotion once its commit point is on disk.
+And status said that a set survives a failure when only the leader knew that a promotion was committed. Killing that leader left two members that each waited for its vote. Status now asks the followers too.
+
 ## A skip was forgotten by a repeated recovery
 
 After `skip-member`, a member could learn of a newer view and recover again, and then waited for the skipped member once more. The next

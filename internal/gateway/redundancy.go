@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -84,12 +85,17 @@ func findGroupDefects(view membership.View, groupsByNode map[string][]*genpinv1.
 	for node := range absences {
 		absences[node] += describeDemotion(node, view, groupsByNode)
 	}
-	for _, leader := range leaders {
-		for _, node := range leader.GetNonVoters() {
-			if absences[node] == "" {
-				absences[node] = "is demoted"
+	// A promotion that only the leader knows to be committed would be lost with it.
+	var nonVoters []string
+	for _, node := range view.ListNames() {
+		for _, group := range groupsByNode[node] {
+			if absences[node] == "" || group == leaders[group.Name] {
+				nonVoters = append(nonVoters, group.NonVoters...)
 			}
 		}
+	}
+	for _, node := range nonVoters {
+		absences[node] = cmp.Or(absences[node], "is demoted")
 	}
 	for _, member := range view.ListMembers() {
 		if member.State != membership.StateActive {

@@ -32,6 +32,9 @@ func TestRedundancy(t *testing.T) {
 		"all serve, but one is demoted": {
 			3, func(g groups) { g["a"][0].NonVoters = []string{"b"} }, 0, []string{"b is demoted"},
 		},
+		"only the leader knows of a promotion": {
+			3, func(g groups) { g["c"][1].NonVoters = []string{"b"} }, 0, []string{"b is demoted"},
+		},
 		"demoted in one group": {3, func(g groups) {
 			delete(g, "c")
 			for _, node := range []string{"a", "b"} {

@@ -132,7 +132,8 @@ type Status struct {
 	WaitingFor []string
 	// NonVoters names the members that a serving member knows to be demoted, or to have yet to join or leave.
 	NonVoters []string
-	// SettledNonVoters is NonVoters once the latest change of the voters is complete, so that recovery omits them.
+	// SettledNonVoters is NonVoters once the latest change of the voters is complete on this member's disk, so that
+	// recovery omits them.
 	SettledNonVoters []string
 	// Unheard names the members from which a leader has accepted no Raft message for an election timeout.
 	Unheard []string

@@ -79,6 +79,8 @@ type writeQueue struct {
 	bytes          int
 	completedCount uint64
 	startTick      uint64
+	// durableCommitIndex is that of the latest commit point that is on disk.
+	durableCommitIndex uint64
 }
 
 func (q *writeQueue) getRequestCount() int { return len(q.waiting) + len(q.active) }
@@ -121,6 +123,9 @@ func (m *member) beginWrite() []writeRequest {
 func (m *member) completeWrite() {
 	for _, request := range m.writes.active {
 		m.writes.bytes -= request.getBytes()
+		if request.committed != nil {
+			m.writes.durableCommitIndex = request.committed.index
+		}
 		for _, s := range []*snapshot{request.reset, request.snapshot} {
 			if s != nil && s.id.index >= m.log.terms.getBase().index {
 				m.log.snapshotIndexes = append(m.log.snapshotIndexes, s.id.index)

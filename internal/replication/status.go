@@ -100,7 +100,7 @@ func (g *Group) GetStatus() Status {
 	if m.isServing() {
 		status.NonVoters = g.host.listNames(nonVoters.listIDs())
 	}
-	if settled := m.getSettledConfiguration(); settled != nil {
+	if settled := m.getSettledConfiguration(); settled != nil && settled.id.index <= m.writes.durableCommitIndex {
 		status.SettledNonVoters = g.host.listNames((nonVoters &^ settled.voters).listIDs())
 	}
 	if m.election.isLeader {
