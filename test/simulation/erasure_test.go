@@ -25,6 +25,10 @@ const erasureDeadline = 64 * time.Second
 type erasureTest struct{ *simulation.Cluster }
 
 func runErasureTest(t *testing.T, seed uint64, engine cluster.Engine, scenario func(erasureTest)) {
+	runErasureTestWithRetention(t, seed, engine, 0, scenario)
+}
+
+func runErasureTestWithRetention(t *testing.T, seed uint64, engine cluster.Engine, archiveRetention time.Duration, scenario func(erasureTest)) {
 	t.Parallel()
 	if testing.Short() && t.Name() != "TestErasureSurvivesCrashes/disk" {
 		t.Skip("the test simulates minutes")
@@ -36,6 +40,7 @@ func runErasureTest(t *testing.T, seed uint64, engine cluster.Engine, scenario f
 	configure := func(config *cluster.Config) {
 		audit.SetLeaseTTL(config, 3*time.Second)
 		config.ErasureDeadline = erasureDeadline
+		config.ArchiveRetention = archiveRetention
 		config.Checkpoint.Interval = time.Hour
 		for _, kind := range cluster.StoreKinds {
 			config.GetStore(kind).Engine = engine
@@ -111,9 +116,17 @@ func (e erasureTest) requireErased(generation uint64, timeout time.Duration) {
 
 func TestIdleClusterErasesWithinTheDeadline(t *testing.T) {
 	t.Parallel()
-	for seed, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EngineDisk} {
-		t.Run(string(engine), func(t *testing.T) {
-			runErasureTest(t, uint64(seed+1), engine, func(e erasureTest) {
+	for seed, test := range []struct {
+		name             string
+		engine           cluster.Engine
+		archiveRetention time.Duration
+	}{
+		{"memory", cluster.EngineMemory, 0},
+		{"disk", cluster.EngineDisk, 0},
+		{"longest-archive-retention", cluster.EngineDisk, erasureDeadline / 8},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runErasureTestWithRetention(t, uint64(seed+1), test.engine, test.archiveRetention, func(e erasureTest) {
 				e.waitForStatus(erasureDeadline, func(status *genpinv1.ErasureStatus) bool { return status.GetErasedGeneration() > 0 })
 				// The worst time for a deletion is just after a round has begun.
 				e.waitForStatus(erasureDeadline, func(status *genpinv1.ErasureStatus) bool {
