@@ -56,7 +56,9 @@ Two counterexamples:
   one stopped host end erasure everywhere. So a holder finishes its round before it takes the newest, and the schedule also keeps the oldest unfinished one.
 - **The alert** is at 80% of the deadline. Without a fault the age reaches a half, plus a sixth for the ordinary backups, plus two ticks.
 
-`archive_retention` exists in no release. Once it does, it must stay below half the deadline less a round.
+`archive_retention` exists in no release, so no older cluster file has it. It is at most an eighth of the deadline, and a named snapshot at most a quarter.
+Together they leave little margin. With a deletion just after one round and a snapshot just before the next, erasure took 61.6 s of a 64 s deadline in the simulation
+(one run for each of `memory` and `disk`), and 55.5 to 58.6 s with the snapshot alone. Raise neither limit.
 
 ## Limits
 
