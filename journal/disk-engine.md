@@ -81,47 +81,72 @@ version's generation. So the store gives the engine a filter, and a segment reco
 The disk engine holds whole values. A record id of the vector index does not outlast its process, so a small memory engine holds those, and a
 start imports the shared documents again. One bit of the hash marks an owner's key, so that import reads no own document.
 
+## The first version under load
+
+Its one run of `local-disk` had 21,290 errors in 80 s, all in the first 22, and a load of 220 s. Counting the reads by purpose, beside the device's counters, showed four causes.
+
+| Cause | Change | Effect |
+|---|---|---|
+| Cold caches miss twice as often. The first 10 s need over 100,000 reads/s, and the disk gives 80,000 to 95,000 | None can avoid a key's first read. The profile's 1 GiB is now divided by lookups: graph 608, features 352, documents 64 MiB | About 70,000 to 50,000 reads/s once warm, together with the next row |
+| A flush cached every new block and its history, also of keys that nobody reads. That evicted the blocks that the next flush needed | A commit's miss enters at priority 7. A flush evicts only for a key that was found in the cache | Reads by flushes: 2,500 of 25,000 a second at an eighth of the size before; 300 of 50,000 at the full size after |
+| A commit waited for the disk once for each shard and generation. With 12 shards and 1.3 ms a read, it could never catch up | It reads across generations, on a goroutine for each shard | Found by reading; not measured alone |
+| On a saturated disk, writes of 256 KiB waited behind reads, flushes were overdue, and commits waited for them (inferred from the rates) | Writes of 1 MiB. Flushes and exports keep 64 KiB of reads in flight, and a commit more as it falls behind | Slowest visibility in the first seconds: 3 s before, 0.12 s after, but the first of these runs lost 4.9 cores to its host |
+
+A load's flushes wrote 0.8 MB a shard, because each mutation was charged for a read at replay. One of the 12 shards was always merging small segments, and the host waited for it.
+Charging only the mutations that visit a tree cut the load of 1M customers from 22 to 11 s, and that of 8M from 226 to 89 s with the other changes.
+
+Four changes for CPU were measured only together: a filter for each memtable, a third stage of prefetching, one mapping with huge pages for a hash table, and pooled read buffers.
+The graph host fell from 2.8 to 1.9 cores and from 1.95 to 1.74 GiB, but the earlier run is the one with steal time.
+
 ## Measurements
 
-One run of `local-disk` for 80 s, on a quiet 32-core machine whose one disk also held the outbox and the backup location.
+Commit 67cd8c8e on a quiet Zen 3 with 32 CPUs. Its one virtual disk also held the outbox and the backups, and gives 80,000 to 130,000 random reads a second. Single runs, with no violation.
 
-| | Result | Target |
+| `local-disk`, 10 minutes | Result | Target |
 |---|---|---|
-| Violations | 0 | 0 |
-| The first 22 s, after 10 s of warm-up | 21,290 errors in the run, a p99 of up to 1 s or more in each second, visibility p99 6 s | **Missed** |
-| The other 58 s | p99 of 8 to 15 ms in most seconds, typically 11; one of 101 | 10 ms: **missed** |
-| CPU | 441 µs a read; the document host took 4.0 cores, the graph 3.1, features 1.9 | |
-| Peak disk ÷ (live + history) | 1.18 | 1.5 |
-| Resident memory | Features 1.2 GiB, documents 1.6, graph 2.6 | |
-| Loading the data at a restart, three hosts at once | 0.7, 1.0 and 4.9 s, without catching up | 5 s |
-| Initial load | 220 s | |
+| Errors | 981 `OVERLOADED`, all in the first second; 110,229 more in the 10 s of warm-up | None: **missed** |
+| Read p50, p99, p99.9 | 5.6, 17.7, 51 ms. The p99 of the median second is 15.2 | 10 ms: **missed** |
+| Visibility p99 | 49 ms | |
+| Disk reads a second, at the end | Graph: 23,000 queries, 1,600 commits. Features: 10,800 and 12,000. Documents: 1,700. Each takes 0.5 ms | |
+| Cores | 10.1: documents 3.9, gateway 1.9, graph 1.9, features 1.6 | |
+| Peak disk ÷ (live + history) | 1.25 | 1.5 |
 
-Smaller runs on a shared machine:
+| Uniform keys, 15 s each | Result |
+|---|---|
+| 7,500 reads/s and 12,500 events/s | No error; p50 2.9 and p99 8.5 ms; 48,000 disk reads/s |
+| 30,000 and 50,000 | The disk saturates at 108,000 reads/s. 13,700 reads/s are answered, and the others refused |
 
-- With 1.5M customers and 10,000 reads/s, the graph host read 15,000 blocks a second and the feature host 8,000. That is about 70,000 at the full rates, which is the lower end
-  of what the disk gives. In the first seconds the gateway's empty document cache added 27,000, and the graph was still applying and compacting its load.
-  That is the likely cause of the bad start above, and is not proven. The slowest restart was the document host's, 2.6 s against 0.7 and 1.1, because it rebuilds its vector index.
-- All cached, 300,000 customers at 10,000 reads/s, two alternated runs: 419 and 443 µs a read against 380 and 433 for `memory`. The feature and graph hosts took 0.75
-  cores against 0.55. The p99 was noise (27 and 2.5 ms against 5.8 and 6.1). That does not justify replacing `memory`.
-- `BenchmarkDiskEngine`, 600,000 keys: an index of 21.7 B a key, so 115 B a customer and at most 22 B an own document; files 1.23 times the data under uniform updates;
-  2.1 µs a cached scan, 3 µs an update and 13 µs more in its flush; 0.12 µs a key at a restart.
+The first row has as many disk reads as the 10 minutes, and half the latency. So the disk alone does not explain their p99.
+
+| `local` with 1M customers, all cached, 20 s, alternated | `disk` | `memory` |
+|---|---|---|
+| Cores | 11.5, 11.1 | 9.1, 9.4 |
+| Of which features, graph, documents | 1.4, 1.3, 4.4 | 0.7, 0.9, 3.8 |
+| p99, ms | 7.9, 7.6 | 6.3, 6.7 |
+
+That is 22% more CPU and a 19% higher p99, against a target of 15%. So `memory` stays. A flush rewrites 900 bytes and a history block for a change of 200, which is most of the features' difference.
+
+- **Restart** under the uniform load, from listening to serving: features 2.2 s, graph 1.7 s, documents 5.7 s. A document host with 100,000 shared documents took 2.8 s without load. Reading them was 0.6 of
+  its 5.5 CPU seconds, and the rest built the search index, which is not stored.
+- **Memory,** as anonymous resident memory after 140 s of light load, with caches of 16 MiB. From 0.5M to 4.5M customers the feature and graph hosts grew by 130 B a customer. With 2M more own documents,
+  two for each owner, the document host grew by 11 B each. From 400,000 to 800,000 shared documents of 768 dimensions at a recall of 0.95 it grew by 1.6 KB each, and by 1.3 KB in the last sample, when Go
+  had returned some of the build's heap. The mapped files of their floats and codes add 4 KB of pages that the kernel can evict.
+- `BenchmarkDiskEngine` of the first version, 600,000 keys: an index of 21.7 B a key; files 1.23 times the data under uniform updates; 0.12 µs a key at a restart.
 - A backup after 1% of the keys have changed is below 2.5% of a full one (`TestBackupHasOnlyTheChangesAndRestores`).
-
-Not measured: 10 minutes, uniform keys, the slope of whole processes' memory, and a document host's memory for each shared document.
-The graph host's 2.6 GiB is 1.1 more than its index, cache and heap explain. The buffers of 2,048 waiting batches are a suspect.
 
 Wrong guesses:
 
 - The index's mappings were rounded up to huge pages, which made 39 B a key of 23 at 3.5M keys in a shard. The table's own counter did not show it.
 - Closing an engine removed its blocks from the cache in the table's order. That crowded the shrinking table, and took 8 s for 600,000 keys. They are now left to eviction.
 - An export listed all keys before its first chunk, which for a large shard would outlast a peer's timeout of 3 s.
+- That compaction or a backup caused the bad start. Neither read anything in those seconds.
 
-Next, by the profile: starting reads (`io_uring_enter`) is 20% of the graph host and 15% of the feature host, and scheduling about as much. A walk makes one call for each
-hop, so joining the walks of several batches would save both. The graph's initial load makes many small segments and merges them again, at 400,000 mutations a second.
+Next: starting reads (`io_uring_enter`) is a fifth of the graph host, and scheduling as much. Half of the disk's reads are a walk's 4.3 keys, which lie in different shards' files.
+Blocks that one host writes in the same generation could share a page, but that needs segments that shards share.
 
 ## Not built
 
 - A damaged block restores its whole shard. Fetching the one key from a sibling would need a new call, and the block's other history.
 - Nothing scrubs cold segments on a replica that writes no backups.
-- Shard splits. A half can be built from `Export`, filtered by key. The index's hash is seeded for each replica, so segments cannot be divided without reading them.
+- A restarted host begins with an empty cache. It could record the cached keys, and read their segments in order.
 - Incremental backups and restarts for the `memory` engine.

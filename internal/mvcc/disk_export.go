@@ -49,7 +49,8 @@ func (e *DiskEngine) Export(floor, generation uint64) (Exporter, error) {
 	return e.startExport(floor, generation, 0, 0)
 }
 
-// ExportSharedKeys is Export without the keys for which storewire.IsOwnerKey holds.
+// ExportSharedKeys is Export without the keys for which storewire.IsOwnerKey holds. It is for a restart, and so does
+// not spare the disk.
 func (e *DiskEngine) ExportSharedKeys(floor, generation uint64) (Exporter, error) {
 	return e.startExport(floor, generation, 0, ownerFlag)
 }
@@ -85,6 +86,9 @@ func (e *DiskEngine) startExport(floor, generation, afterGeneration, excludedFla
 	}
 	x := &diskExporter{exportRange: generations, engine: e, afterGeneration: afterGeneration, excludedFlags: excludedFlags}
 	x.session.purpose = ReadForTransfer
+	if excludedFlags != 0 {
+		x.session.purpose = ReadForRestart
+	}
 	if afterGeneration == 0 {
 		x.collectedTombstones = e.collectedTombstones.Load()
 	}

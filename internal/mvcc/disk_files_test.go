@@ -183,7 +183,7 @@ func TestRestartReadsOnlyFooters(t *testing.T) {
 	f.applyRandom(5000, 5000, 0)
 	f.flush()
 	require.NoError(t, f.restart())
-	require.EqualValues(t, len(f.listFiles()), f.pool.GetReadCount(mvcc.ReadForTransfer))
+	require.EqualValues(t, len(f.listFiles()), f.pool.GetReadCount(mvcc.ReadForRestart))
 }
 
 func TestExportDeliversWhileItListsTheKeys(t *testing.T) {

@@ -162,7 +162,7 @@ func (e *DiskEngine) openSegment(s *segment) error {
 
 // loadIndex replays the footers of segments, which must be ascending.
 func (e *DiskEngine) loadIndex(segments []*segment) (err error) {
-	session := DiskSession{purpose: ReadForTransfer}
+	session := DiskSession{purpose: ReadForRestart}
 	var items []footerItem
 	for len(segments) > 0 {
 		session.Reset()

@@ -34,16 +34,19 @@ var (
 // ReadPurpose says why blocks are read from the disk. Only those of queries and commits enter the cache.
 type ReadPurpose int
 
-// ReadForFlush includes compaction, and ReadForTransfer covers exports and the loading of a manifest.
+// ReadForFlush includes compaction, and ReadForTransfer covers backups and copies to peers.
 const (
 	ReadForQuery ReadPurpose = iota
 	ReadForCommit
 	ReadForFlush
 	ReadForTransfer
+	ReadForRestart
 	ReadPurposeCount
 )
 
-func (p ReadPurpose) String() string { return [...]string{"query", "commit", "flush", "transfer"}[p] }
+func (p ReadPurpose) String() string {
+	return [...]string{"query", "commit", "flush", "transfer", "restart"}[p]
+}
 
 // getMaxBytesInFlight keeps a session's bursts short, because a disk serves its queue in order and queries wait behind them.
 // A commit's depth grows with requestCount, so that it gets a larger share of a saturated disk once it has fallen behind.
@@ -53,6 +56,8 @@ func (p ReadPurpose) getMaxBytesInFlight(requestCount int) int {
 		return 64 * blockio.Alignment
 	case ReadForCommit:
 		return max(24, requestCount/4) * blockio.Alignment
+	case ReadForRestart:
+		return 8 * maxReadBytes
 	}
 	return 16 * blockio.Alignment
 }
