@@ -87,7 +87,7 @@ Its one run of `local-disk` had 21,290 errors in 80 s, all in the first 22, and 
 
 | Cause | Change | Effect |
 |---|---|---|
-| Cold caches miss twice as often. The first 10 s need over 100,000 reads/s, and the disk gives 80,000 to 95,000 | None can avoid a key's first read. The profile's 1 GiB is now divided by lookups: graph 608, features 352, documents 64 MiB | About 70,000 to 50,000 reads/s once warm, together with the next row |
+| Cold caches miss twice as often. The first 10 s need over 100,000 reads/s, and the disk gives 80,000 to 95,000 | None can avoid a key's first read. The profile's 1 GiB is now divided by lookups: graph 608, features 352, documents 64 MiB | From an estimated 70,000 to 50,000 reads/s once warm, together with the next row |
 | A flush cached every new block and its history, also of keys that nobody reads. That evicted the blocks that the next flush needed | A commit's miss enters at priority 7. A flush evicts only for a key that was found in the cache | Reads by flushes: 2,500 of 25,000 a second at an eighth of the size before; 300 of 50,000 at the full size after |
 | A commit waited for the disk once for each shard and generation. With 12 shards and 1.3 ms a read, it could never catch up | It reads across generations, on a goroutine for each shard | Found by reading; not measured alone |
 | On a saturated disk, writes of 256 KiB waited behind reads, flushes were overdue, and commits waited for them (inferred from the rates) | Writes of 1 MiB. Flushes and exports keep 64 KiB of reads in flight, and a commit more as it falls behind | Slowest visibility in the first seconds: 3 s before, 0.12 s after, but the first of these runs lost 4.9 cores to its host |
