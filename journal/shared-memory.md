@@ -61,3 +61,9 @@ The target of 6 cores and 4 ms is missed. One profile of `local` with shared mem
 
 With free messages, 7.8 cores would remain. So no transport or batching reaches the target on this CPU: the search and the gateway's own work must shrink too.
 On `peer` at 50,000 reads/s the document host alone takes 3.0 to 3.2 of the six cores.
+
+## A status that outran the close (K1070)
+
+A stopping server closes a stream before it cancels the handler, so that the client sees `UNAVAILABLE` and tries another node. With shared memory, the close
+woke the stream's reader before it released the memory. The reader cancelled the handler, whose `CANCELLED` then reached the client through the ring:
+405 times in 45,000 on a busy machine, and once in CI. A write now fails from the start of the close: 0 in 45,000. The test repeats the race 300 times.

@@ -146,7 +146,14 @@ func TestOversizedMessageIsRefused(t *testing.T) {
 	require.Equal(t, apierror.LimitExceeded, apierror.GetReason(stream.RecvMsg(&wrapperspb.BytesValue{})))
 }
 
+// The server's stop races with the handler's status, so one repetition would miss a wrong order 99 times in 100.
 func TestEitherEndCancelsAWaitingHandler(t *testing.T) {
+	for range 300 {
+		t.Run("", checkEitherEndCancelsAWaitingHandler)
+	}
+}
+
+func checkEitherEndCancelsAWaitingHandler(t *testing.T) {
 	started, ended := make(chan struct{}), make(chan struct{}, 1)
 	f := newFixture(t, true, false, func(stream grpc.ServerStream) error {
 		err := stream.RecvMsg(&wrapperspb.BytesValue{})

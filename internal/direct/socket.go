@@ -167,7 +167,12 @@ func (s *socket) canBypassConn() bool {
 	return s.raw != nil && (s.partitioned == nil || !s.partitioned.IsHoldingWrites())
 }
 
+// Write fails from the start of Close. Close ends a Read before it releases the shared memory, and what the reader
+// writes in response, such as a handler's CANCELLED status, must not reach the peer.
 func (s *socket) Write(data []byte) (int, error) {
+	if s.isClosed.Load() {
+		return 0, net.ErrClosed
+	}
 	channel := s.shared.Load()
 	if channel != nil && channel.write(data, s.writtenBytes, s.canBypassConn(), s.hasMoreToWrite.Load()) {
 		return len(data), nil
