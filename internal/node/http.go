@@ -14,6 +14,7 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -80,6 +81,10 @@ func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 		runtime.WithRoutingErrorHandler(writeRoutingError),
 		// The fallback would let a header change the method after authorization.
 		runtime.WithDisablePathLengthFallback(),
+		// By default a header that is not printable ASCII is dropped, and the call would lose its token's limits.
+		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
+			return metadata.Pairs("authorization", request.Header.Get("Authorization"))
+		}),
 	)
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", jsonMux)

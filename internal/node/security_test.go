@@ -1,11 +1,14 @@
 package node_test
 
 import (
+	"context"
 	"crypto/tls"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -18,7 +21,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/security"
 )
@@ -128,4 +133,30 @@ func TestInternalServicesNeedACertificateOfTheCluster(t *testing.T) {
 	plainConfig := *config
 	plainConfig.Security = cluster.Security{}
 	assert.Equal(t, codes.Unavailable, callInternal(nodetest.Dial(t, &plainConfig, "graph-0-0")))
+}
+
+// tokenNameServer returns the name of the caller's token as the session token.
+type tokenNameServer struct {
+	genpinv1.UnimplementedReadServiceServer
+	authorizer *security.Authorizer
+}
+
+func (s tokenNameServer) GetContext(ctx context.Context, _ *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
+	return &genpinv1.GetContextResponse{SessionToken: s.authorizer.FindCallGrant(ctx).GetName()}, nil
+}
+
+func TestHTTPCallHasTheLimitsOfTheTokenThatAuthorizedIt(t *testing.T) {
+	config, clientTLS := newSecureConfig(t)
+	instance := nodetest.StartServices(t, config, "gateway-0", func(n *node.Node) {
+		assert.NoError(t, genpinv1.RegisterReadServiceHandlerServer(t.Context(), n.JSON, tokenNameServer{authorizer: n.Authorizer}))
+	})
+	tokens, err := security.LoadTokens(config.Security.TokenFile)
+	require.NoError(t, err)
+	reader := tokens[0]
+	// A pasted token can have a tab or a no-break space, which gRPC metadata cannot.
+	for _, format := range []string{"Bearer %s", "Bearer \t%s", "Bearer %s\u00a0"} {
+		url := "https://" + instance.Spec.HTTPAddress + "/v1/context"
+		_, body := sendHTTP(t, clientTLS, "POST", url, "{}", "Authorization", fmt.Sprintf(format, reader.Secret))
+		assert.Contains(t, body, strconv.Quote(reader.Name), "%q", format)
+	}
 }
