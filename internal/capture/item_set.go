@@ -61,15 +61,14 @@ func (s *itemSet) sort() {
 	sorters.Wait()
 }
 
-// keep records that a row gives the item with key, if the set has one.
-func (s *itemSet) keep(key mapping.Key) (valueHash uint64, isFound bool) {
+// keep records that a row gives the item with key, if the set has one. wasKept is set if an earlier row did.
+func (s *itemSet) keep(key mapping.Key) (valueHash uint64, isFound, wasKept bool) {
 	bucket, item := s.findBucket(key)
 	index, isFound := slices.BinarySearchFunc(bucket.items, item, compareKeyHashes)
 	if !isFound {
-		return 0, false
+		return 0, false, false
 	}
-	bucket.isKept[index].Store(true)
-	return bucket.items[index].valueHash, true
+	return bucket.items[index].valueHash, true, bucket.isKept[index].Swap(true)
 }
 
 // isLeftover reports whether the set has an item with key that is not kept.

@@ -2,9 +2,12 @@ package capture
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
@@ -26,6 +29,8 @@ type Sweeper struct {
 	savedDigest mapping.KeyDigest
 	// stored has the cluster's items whose keys fit the copied and removed tables.
 	stored *itemSet
+	// storedDigest is the sum of a hash of each listed key and value. A repeated listing changes it too.
+	storedDigest uint64
 }
 
 // Replacement says which items a copy replaces.
@@ -75,6 +80,9 @@ func NewSweeper(ctx context.Context, cluster *client.Client, replacement Replace
 	err = leftovers.listItems(ctx, func(key mapping.Key, valueHash uint64) error {
 		if replaced.Contains(key) {
 			leftovers.stored.add(key.GetStoredKey(), valueHash)
+			var item [8]byte
+			binary.LittleEndian.PutUint64(item[:], uint64(key.GetDigest())^valueHash)
+			leftovers.storedDigest += xxhash.Sum64(item[:])
 		}
 		return nil
 	})
@@ -105,10 +113,22 @@ func (s *Sweeper) KeepKeys(keys []mapping.Key) {
 // is safe for concurrent use.
 func (s *Sweeper) KeepPuts(puts []*genpinv1.Event, binding *mapping.Binding) []*genpinv1.Event {
 	return slices.DeleteFunc(puts, func(put *genpinv1.Event) bool {
-		valueHash, isStored := s.stored.keep(mapping.GetPutKey(put))
+		valueHash, isStored, _ := s.stored.keep(mapping.GetPutKey(put))
 		return isStored && valueHash == binding.HashValue(put)
 	})
 }
+
+// KeepOrderedPuts is KeepPuts for a copy in which the last put of an item counts. It returns every put of an item but
+// the first, because an earlier one may have changed it. The calls must be in the order of the puts.
+func (s *Sweeper) KeepOrderedPuts(puts []*genpinv1.Event, binding *mapping.Binding) []*genpinv1.Event {
+	return slices.DeleteFunc(puts, func(put *genpinv1.Event) bool {
+		valueHash, isStored, wasKept := s.stored.keep(mapping.GetPutKey(put))
+		return isStored && !wasKept && valueHash == binding.HashValue(put)
+	})
+}
+
+// GetStoredDigest identifies the replaced items and their values. Sweepers with the same one leave out the same puts.
+func (s *Sweeper) GetStoredDigest() uint64 { return s.storedDigest }
 
 // DeleteAllLeftovers passes addEvents a delete of each item that was not kept, whoever wrote it.
 func (s *Sweeper) DeleteAllLeftovers(

@@ -94,7 +94,7 @@ func (l *loader) stageChunks(ctx context.Context, backfills []*genpinv1.Backfill
 	calls, callContext := errgroup.WithContext(ctx)
 	// pending has a channel for each of the last chunks. Waiting for the oldest bounds how far any is sent ahead.
 	var pending []chan struct{}
-	err := l.saveRows(callContext, nil, func(batch *convertedBatch) error {
+	err := l.saveRows(callContext, func(batch *convertedBatch) error {
 		for _, backfill := range backfills {
 			if batch.number < backfill.NextSequence {
 				continue

@@ -19,9 +19,6 @@ import (
 // maxConverterCount converters keep up with the one goroutine that reads.
 const maxConverterCount = 8
 
-// eventFilter returns those of a batch's events that must be saved. It must be safe for concurrent use.
-type eventFilter func(events []*genpinv1.Event, binding *mapping.Binding) []*genpinv1.Event
-
 // convertedBatch has the events of one tablefile.Batch.
 type convertedBatch struct {
 	// number starts at 1.
@@ -44,8 +41,8 @@ type converter struct {
 	digestInput   []byte
 }
 
-// convertRows calls visit for each batch, in order, and returns the digest of the load. filter may be nil.
-func (l *loader) convertRows(ctx context.Context, filter eventFilter, visit func(*convertedBatch) error) (uint64, error) {
+// convertRows calls visit for each batch, in order, and returns the digest of the load.
+func (l *loader) convertRows(ctx context.Context, visit func(*convertedBatch) error) (uint64, error) {
 	converterCount := min(runtime.GOMAXPROCS(0), maxConverterCount)
 	idleConverters := make(chan *converter, converterCount)
 	for range converterCount {
@@ -69,9 +66,7 @@ func (l *loader) convertRows(ctx context.Context, filter eventFilter, visit func
 			c := <-idleConverters
 			tasks.Go(func() error {
 				defer close(batch.done)
-				if batch.err = c.convertBatch(rows, batch); batch.err == nil && filter != nil {
-					batch.events = filter(batch.events, c.binding)
-				}
+				batch.err = c.convertBatch(rows, batch)
 				idleConverters <- c
 				return nil
 			})

@@ -17,14 +17,18 @@ const deletesPerPart = 2000
 // replaceDocuments stages one transaction with the documents that differ from the stored ones, and deletes of those
 // that no row gives. A document cannot be loaded hidden, because every search would have to skip it.
 func (l *loader) replaceDocuments(ctx context.Context) error {
-	// A part's resume position is the number of its batch.
-	producer, err := l.Client.OpenProducer(ctx, l.formatName(), client.Temporary(), client.ResumeTransaction())
+	l.Progress.BeginPhase("listing the stored documents", -1)
+	sweeper, err := capture.NewSweeper(ctx, l.Client, capture.Replacement{CopiedKeySpaces: l.keySpaces})
+	if err != nil {
+		return err
+	}
+	producer, stagedBatchCount, err := l.openProducer(ctx, sweeper)
 	if err != nil {
 		return err
 	}
 	defer producer.Close()
-	if err := l.commitDocuments(ctx, producer); errors.Is(err, errInputChanged) {
-		// The staged parts must not be resumed by a load of the checked input.
+	if err := l.commitDocuments(ctx, producer, sweeper, stagedBatchCount); errors.Is(err, errInputChanged) {
+		// Staged parts would delay erasure.
 		return errors.Join(err, l.Client.DeleteStream(ctx, l.formatName()))
 	} else if err != nil {
 		return fmt.Errorf("%w\nrepeat the command with the same input to continue the load", err)
@@ -34,18 +38,41 @@ func (l *loader) replaceDocuments(ctx context.Context) error {
 	return nil
 }
 
-func (l *loader) commitDocuments(ctx context.Context, producer *client.Producer) error {
-	l.Progress.BeginPhase("listing the stored documents", -1)
-	sweeper, err := capture.NewSweeper(ctx, l.Client, capture.Replacement{CopiedKeySpaces: l.keySpaces})
+// encodePosition returns the resume position of a part: the digest of the documents from which it differs, and the
+// number of its batch.
+func encodePosition(sweeper *capture.Sweeper, batchNumber uint64) []byte {
+	return binary.AppendUvarint(binary.AppendUvarint(nil, sweeper.GetStoredDigest()), batchNumber)
+}
+
+// openProducer resumes the transaction of an earlier run only if the stored documents are still those that it has
+// listed, because its parts lack the rows that were equal to them.
+func (l *loader) openProducer(ctx context.Context, sweeper *capture.Sweeper) (_ *client.Producer, stagedBatchCount uint64, _ error) {
+	producer, err := l.Client.OpenProducer(ctx, l.formatName(), client.Temporary(), client.ResumeTransaction())
+	if err != nil {
+		return nil, 0, err
+	}
+	position := producer.GetResumeState().ResumePosition
+	if storedDigest, length := binary.Uvarint(position); length > 0 && storedDigest == sweeper.GetStoredDigest() {
+		stagedBatchCount, _ = binary.Uvarint(position[length:])
+		return producer, stagedBatchCount, nil
+	}
+	producer.Close()
+	producer, err = l.Client.OpenProducer(ctx, l.formatName(), client.Temporary())
+	return producer, 0, err
+}
+
+func (l *loader) commitDocuments(ctx context.Context, producer *client.Producer, sweeper *capture.Sweeper, stagedBatchCount uint64) error {
+	binding, err := l.bindColumns(nil)
 	if err != nil {
 		return err
 	}
-	stagedBatchCount, _ := binary.Uvarint(producer.GetResumeState().ResumePosition)
-	err = l.saveRows(ctx, sweeper.KeepPuts, func(batch *convertedBatch) error {
+	binding.SetSchema(l.schema)
+	err = l.saveRows(ctx, func(batch *convertedBatch) error {
+		events := sweeper.KeepOrderedPuts(batch.events, binding)
 		if batch.number <= stagedBatchCount {
 			return nil
 		}
-		return producer.StageWithPosition(ctx, batch.events, binary.AppendUvarint(nil, batch.number))
+		return producer.StageWithPosition(ctx, events, encodePosition(sweeper, batch.number))
 	})
 	if err != nil {
 		return err

@@ -62,7 +62,9 @@ type loader struct {
 	keySpaces []mapping.KeySpace
 	// digest identifies the rows that were checked, and the mapping.
 	digest uint64
-	result Result
+	// batchDigests has the digest of each checked batch.
+	batchDigests []uint64
+	result       Result
 }
 
 // Run loads the files. After an error, or the end of ctx, another run with the same input continues the load.
@@ -159,7 +161,8 @@ func (l *loader) selectWriter() (func(context.Context) error, error) {
 func (l *loader) checkRows(ctx context.Context) (err error) {
 	const maxWarningCount = 10
 	l.Progress.BeginPhase("checking", l.table.RowCount)
-	l.digest, err = l.convertRows(ctx, nil, func(batch *convertedBatch) error {
+	l.digest, err = l.convertRows(ctx, func(batch *convertedBatch) error {
+		l.batchDigests = append(l.batchDigests, batch.digest)
 		l.result.RowCount += int64(batch.rowCount)
 		for _, warning := range batch.warnings {
 			if l.result.InvalidValueCount++; l.result.InvalidValueCount <= maxWarningCount {
@@ -171,10 +174,16 @@ func (l *loader) checkRows(ctx context.Context) (err error) {
 	return err
 }
 
-// saveRows is convertRows that fails, after its last call of save, unless the rows are those that were checked.
-func (l *loader) saveRows(ctx context.Context, filter eventFilter, save func(*convertedBatch) error) error {
+// saveRows is convertRows that fails unless the rows are those that were checked. save gets no other rows, because a
+// later run with the checked input would keep them.
+func (l *loader) saveRows(ctx context.Context, save func(*convertedBatch) error) error {
 	l.Progress.BeginPhase("loading", l.result.RowCount)
-	digest, err := l.convertRows(ctx, filter, save)
+	digest, err := l.convertRows(ctx, func(batch *convertedBatch) error {
+		if batch.number > uint64(len(l.batchDigests)) || batch.digest != l.batchDigests[batch.number-1] {
+			return errInputChanged
+		}
+		return save(batch)
+	})
 	if err == nil && digest != l.digest {
 		return errInputChanged
 	}

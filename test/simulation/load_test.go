@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/cli"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/load"
@@ -164,5 +165,83 @@ func TestInterruptedLoadContinuesAfterAPowerLoss(t *testing.T) {
 			require.Less(c.T, time.Since(startTime), rowCount/eventsPerSecond*time.Second*3/4, "it has begun again")
 			require.Len(c.T, e.listItemIDs(genpinv1.Store(store)), rowCount)
 		}
+	})
+}
+
+const documentMapping = `tables: [{table: t, documents: [{id: "{id}", text: text}]}]`
+
+// formatDocuments returns a CSV file that gives the ids below count the same text.
+func formatDocuments(count int, text string) string {
+	content := []byte("id,text\n")
+	for id := range count {
+		content = fmt.Appendf(content, "%d,%s\n", id, text)
+	}
+	return string(content)
+}
+
+func (e entityTest) readDocumentText(id string) string {
+	documents := e.requireRead(`{"documents": {"ids": [%q]}}`, id).Documents
+	require.Len(e.T, documents, 1)
+	return documents[0].Text
+}
+
+func TestLaterRowWinsIfItEqualsTheStoredDocument(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		flags := "--replace --mapping " + e.writeFile("mapping.yaml", documentMapping)
+		e.runLoad(e.writeFile("first.csv", "id,text\n0,stored\n1,stored\n"), flags)
+		// One id is repeated in its batch, and the other in a later one.
+		content := strings.Replace(formatDocuments(1500, "earlier"), "\n2,", "\n0,stored\n2,", 1) + "1,stored\n"
+		e.runLoad(e.writeFile("second.csv", content), flags)
+		require.Equal(e.T, "stored", e.readDocumentText("0"))
+		require.Equal(e.T, "stored", e.readDocumentText("1"))
+	})
+}
+
+func runSlowLoadTest(t *testing.T, scenario func(entityTest)) {
+	t.Parallel()
+	options := simulation.Options{Configure: func(config *cluster.Config) { config.Outbox.BackfillEventsPerSecond = 1000 }}
+	simulation.Run(t, options, func(c *simulation.Cluster) { scenario(entityTest{c}) })
+}
+
+func TestRepeatedLoadRestoresDocumentsThatHaveChangedSinceItsInterruption(t *testing.T) {
+	runSlowLoadTest(t, func(e entityTest) {
+		flags := "--replace --mapping " + e.writeFile("mapping.yaml", documentMapping)
+		e.runLoad(e.writeFile("first.csv", formatDocuments(2, "file")), flags)
+		path := e.writeFile("interrupted.csv", formatDocuments(6000, "file"))
+		e.interruptLoad(3500*time.Millisecond, path, flags)
+		e.runLoad(e.writeFile("other.csv", formatDocuments(1, "other")), flags)
+		e.runLoad(path, flags)
+		require.Equal(e.T, "file", e.readDocumentText("0"))
+		require.Equal(e.T, "file", e.readDocumentText("1"))
+	})
+}
+
+// phaseObserver is a load.Progress that reports only the phases.
+type phaseObserver func(activity string)
+
+func (o phaseObserver) BeginPhase(activity string, _ int64) { o(activity) }
+func (phaseObserver) AddRows(int)                           {}
+func (phaseObserver) Warn(string)                           {}
+
+func TestLoadSavesNoRowThatHasChangedSinceItsCheck(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		original := formatDocuments(2500, "checked")
+		path := e.writeFile("rows.csv", original)
+		mappingPath := e.writeFile("mapping.yaml", `tables: [{table: t, features: [{group: churn, id: "{id}", columns: [text]}]}]`)
+		tables, err := mapping.Load(mappingPath)
+		require.NoError(e.T, err)
+		_, err = load.Run(e.T.Context(), load.Options{
+			Client: e.Client, CallTimeout: time.Minute, Locations: []string{path}, IsReplacement: true,
+			SelectMapping: func([]string) (*mapping.Table, error) { return tables.Tables[0], nil },
+			Progress: phaseObserver(func(activity string) {
+				if activity == "loading" {
+					// Its writer has not finished the last row.
+					e.writeFile("rows.csv", formatDocuments(2499, "changed")+`2499,"cha`)
+				}
+			}),
+		})
+		require.Error(e.T, err)
+		e.runLoad(e.writeFile("rows.csv", original), "--replace --mapping", mappingPath)
+		require.Equal(e.T, "checked", e.readScore("0")["text"])
 	})
 }
