@@ -26,6 +26,8 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [The marked backup location](marked-backup-location.md)
 - [The archive, and restoring a lost cluster](archive-and-restore.md)
 - [What a restore discards, and how it treats failures](restore-discards-and-retries.md)
+- [Replaying a read](replay.md)
+- [Erasure](erasure.md)
 - [A cluster that has lost its disks](lost-cluster.md)
 - [Raft: fast failover without spurious elections](raft-elections.md)
 - [Recovery of Raft members](raft-recovery.md)
@@ -57,6 +59,8 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [A graph in two thirds of the memory](graph-memory.md)
 - [Walks on the graph host, in bounded steps](host-walk.md)
 - [Moving shards](moving-shards.md)
+- [Splitting shards](shard-split.md)
+- [Named snapshots and export](named-snapshots.md)
 - [Bulk transfers: the initial load, shard copies and restarts](bulk-transfers.md)
 - [Disk interference](disk-interference.md)
 - [Engine faults: a dead PostgreSQL client, and Pebble on a full disk](engine-faults.md)
@@ -102,6 +106,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [How the Go client chooses a gateway](client-hedging.md)
 - [The clients' rules for failing gateways](client-failover.md)
 - [One client's effect on the others](client-isolation.md)
+- [Limits of a token](token-limits.md)
 - [The Python client on direct streams](python-client.md)
 - [Named features, JSON and Python](public-interfaces.md)
 
@@ -111,6 +116,8 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Capture follows one endpoint, with a slot for each history](capture-endpoint.md)
 - [Which changes of the source need a copy](capture-without-copies.md)
 - [Resuming a copy, and leaving out what is stored](resumed-copies.md)
+- [Capture from Kafka and Debezium](kafka-capture.md)
+- [Replacing a feature group, and loading files](replacing-a-group.md)
 - [Invalid items, and documents without a vector (K473)](invalid-items.md)
 - [One conversion of values](value-conversion.md)
 - [The end record of a pipe](pipe-end-record.md)
@@ -121,6 +128,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
   [other workloads](results-workloads.md), [capture](results-capture.md), [faults](results-faults.md), [sizing](results-sizing.md)
 - [Baseline](baseline.md)
 - [Read latency at the peak](peak-latency.md)
+- [Where a read's latency goes](read-latency.md)
 - [The comparison with PostgreSQL](peer-comparison.md)
 - [Comparison with the released a358601](release-comparison.md)
 - [Scaling to many machines](scaling.md)

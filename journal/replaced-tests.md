@@ -125,4 +125,4 @@ value after set 1's first new cut, in a later epoch, and a later write to each s
 | `c989e800`, the definition's generation | Right: a host samples at its applied generation. Another host's sample can be older by that host's lag, which only delays a new training. No test fails without it; `test/recall` meets the case only when publication lags |
 
 `TestCoordinatorsWithDisksFromBeforeAReplacementCanSkipTheRemovedOne` failed once during this review. `coordinator-0` began to listen 44 ms after `skip-member` had run, which says that
-such a member was not told. The test now waits until all three listen. Its assertions are unchanged.
+such a member was not told. The test now waits until all three listen. Its assertions are unchanged. A second model read that change, and found it as strict.
