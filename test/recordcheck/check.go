@@ -70,6 +70,7 @@ type checker struct {
 	*report
 	model
 	searchTotals
+	scoreModel
 	refusals     []interval
 	transactions map[string]*transaction
 	reads        []read
@@ -94,6 +95,10 @@ func checkHistory(recorded *history.History) *report {
 			versions: map[itemKey][]version{}, groupNames: map[string]map[string]bool{},
 			additions: map[string]map[uint64]bool{}, drops: map[string]map[uint64]bool{},
 		},
+		scoreModel: scoreModel{
+			replacements: map[uint64]*scoreChange{}, snapshotTokens: map[string]string{},
+			snapshotLifetimes: map[string]interval{},
+		},
 		searchTotals: searchTotals{firstAnswers: map[string]string{}},
 		transactions: map[string]*transaction{}, firstSeen: map[uint64]time.Duration{},
 		sessions: map[string]uint64{}, leases: map[string]grant{},
@@ -115,7 +120,9 @@ func checkHistory(recorded *history.History) *report {
 	c.coverage["epochs"] = len(c.epochs)
 	c.addTransactions(c.transactions)
 	c.checkTransactions()
+	c.buildScoreStates()
 	for _, r := range c.reads {
+		c.checkSnapshotRead(r)
 		if r.response != nil {
 			c.checkResponse(r)
 		} else {
@@ -143,6 +150,8 @@ func (c *checker) indexCall(call *history.Call) {
 			r.response = decodeMessage(call.Response, &genpinv1.GetContextResponse{})
 		}
 		c.reads = append(c.reads, r)
+	case history.BeginBackfill, history.StageBackfillChunk, history.EndBackfill, createSnapshot, deleteSnapshot:
+		c.indexReplacementCall(call)
 	case history.ExtendSchema, dropFromSchema:
 		for _, group := range decodeMessage(call.Response, &genpinv1.Schema{}).FeatureGroups {
 			addToSet(c.additions, group.Name, group.FirstGeneration)
@@ -300,9 +309,12 @@ func (c *checker) checkItems(r read) {
 
 func (c *checker) checkResponse(r read) {
 	generation := r.response.Generation
-	if r.isCorpusSearch() {
+	switch {
+	case r.isCorpusSearch():
 		c.checkSearch(r)
-	} else {
+	case r.isScoreRead():
+		c.checkScoreRead(r)
+	default:
 		c.checkItems(r)
 	}
 	if t := c.transactions[r.request.Features.GetEntityId()]; t != nil && t.receiptGeneration != 0 {

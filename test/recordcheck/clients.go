@@ -42,6 +42,11 @@ var routes = map[history.Method]struct {
 	history.CreateSourceMarker: {genpinv1.AppendService_CreateSourceMarker_FullMethodName, false},
 	history.ExtendSchema:       {genpinv1.AdminService_ExtendSchema_FullMethodName, true},
 	dropFromSchema:             {genpinv1.AdminService_DropFromSchema_FullMethodName, true},
+	history.BeginBackfill:      {genpinv1.AppendService_BeginBackfill_FullMethodName, false},
+	history.StageBackfillChunk: {genpinv1.AppendService_StageBackfillChunk_FullMethodName, false},
+	history.EndBackfill:        {genpinv1.AppendService_EndBackfill_FullMethodName, false},
+	createSnapshot:             {genpinv1.AdminService_CreateSnapshot_FullMethodName, true},
+	deleteSnapshot:             {genpinv1.AdminService_DeleteSnapshot_FullMethodName, true},
 	history.GetContext:         {genpinv1.ReadService_GetContext_FullMethodName, true},
 }
 
@@ -64,6 +69,8 @@ type clients struct {
 	stamps, addedNames []string
 	// grants samples the responses whose tokens later reads use.
 	grants []*genpinv1.GetContextResponse
+	// snapshots has the named snapshots that exist, oldest first.
+	snapshots []*genpinv1.CreateSnapshotRequest
 }
 
 // connection is a gRPC connection to a gateway or an outbox node.
@@ -133,7 +140,7 @@ func (c *clients) close() {
 }
 
 // start runs the writers, sources and readers until stop is called.
-func (c *clients) start(ctx context.Context, hasSearches bool) (stop func()) {
+func (c *clients) start(ctx context.Context, o options) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	var clientCount uint64
@@ -151,10 +158,18 @@ func (c *clients) start(ctx context.Context, hasSearches bool) (stop func()) {
 	for range readerCount {
 		startClient(func(random *rand.Rand) { c.runReader(ctx, random) })
 	}
-	if hasSearches {
+	if o.hasSearches {
 		startClient(func(random *rand.Rand) { c.runCorpusWriter(ctx, random) })
 		for range searcherCount {
 			startClient(func(random *rand.Rand) { c.runSearcher(ctx, random) })
+		}
+	}
+	if o.scheduleName == replacementSchedule {
+		startClient(func(random *rand.Rand) { c.runReplacer(ctx, random) })
+		startClient(func(random *rand.Rand) { c.runScoreWriter(ctx, random) })
+		running.Go(func() { c.runSnapshotKeeper(ctx) })
+		for range scoreReaderCount {
+			startClient(func(random *rand.Rand) { c.runScoreReader(ctx, random) })
 		}
 	}
 	return func() {

@@ -75,6 +75,12 @@ var searchCorruptions = []corruption{
 	{checkSearchExact, func(r *read) bool { r.request.Documents.Exact = true; return r.request.Documents.Text == "" }},
 }
 
+// scoreCorruptions apply to reads of scoreGroup with at least one row.
+var scoreCorruptions = []corruption{
+	{checkScores, func(r *read) bool { r.response.Features = r.response.Features[1:]; return true }},
+	{checkSnapshot, func(r *read) bool { return r.request.LeaseToken != "" && failRead(r, "LEASE_EXPIRED", nil) }},
+}
+
 // checkWithCorruptions shows that the checks can fail: it gives each successful read one corruption, and requires more
 // violations of each corruption's check than the record itself has. It returns the report of both.
 func checkWithCorruptions(recorded *history.History) *report {
@@ -83,6 +89,7 @@ func checkWithCorruptions(recorded *history.History) *report {
 	corrupted := *recorded
 	corrupted.Calls = slices.Clone(recorded.Calls)
 	hasSearches := false
+	hasScores := false
 	for index, call := range recorded.Calls {
 		if call.Method != history.GetContext || call.Error != nil {
 			continue
@@ -95,6 +102,10 @@ func checkWithCorruptions(recorded *history.History) *report {
 		if r.isCorpusSearch() && len(r.response.Documents) > 0 {
 			choices = searchCorruptions
 			hasSearches = true
+		}
+		if r.isScoreRead() && len(r.response.Features) > 0 {
+			choices = scoreCorruptions
+			hasScores = true
 		}
 		// Half of the reads stay intact, so that the model keeps its evidence.
 		if choice := index % (2 * len(choices)); choice < len(choices) && choices[choice].apply(&r) {
@@ -114,6 +125,9 @@ func checkWithCorruptions(recorded *history.History) *report {
 	expected := corruptions
 	if hasSearches {
 		expected = slices.Concat(corruptions, searchCorruptions)
+	}
+	if hasScores {
+		expected = slices.Concat(expected, scoreCorruptions)
 	}
 	for _, c := range expected {
 		result.require(checkPlanted, counts[c.check] > result.violationCounts[c.check], "%s", c.check)

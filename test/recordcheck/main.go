@@ -1,7 +1,7 @@
 // Command recordcheck records clients while a cluster of processes is rolled back, restarted and cut off, and checks
 // the record. It covers what test/audit does not: discarded generations, the location's marker, invalid items, the
-// schema of a generation, sources that write only some data, member changes, sites, and approximate and keyword
-// searches. scripts/check-records runs both.
+// schema of a generation, sources that write only some data, member changes, sites, approximate and keyword
+// searches, replacements of a group, and named snapshots. scripts/check-records runs both.
 package main
 
 import (
@@ -46,7 +46,7 @@ func main() {
 	)
 	flag.StringVar(&o.directory, "directory", "recordcheck-output", "receives the record, the data and the logs")
 	flag.StringVar(&o.engine, "engine", string(cluster.EngineMemory), "memory or disk")
-	flag.StringVar(&o.scheduleName, "schedule", rollbackSchedule, "rollbacks, members or sites")
+	flag.StringVar(&o.scheduleName, "schedule", rollbackSchedule, "rollbacks, members, sites or replacements")
 	flag.BoolVar(&o.hasSearches, "searches", false, "adds a corpus with approximate and keyword searches")
 	flag.Uint64Var(&o.seed, "seed", 1, "selects the workload and the faults")
 	flag.IntVar(&o.setCount, "outbox-set-count", 1, "number of outbox sets")
@@ -139,7 +139,7 @@ func runWorkload(ctx context.Context, o options, nodes *supervisor.Supervisor, f
 			return err
 		}
 	}
-	stopClients := clients.start(ctx, o.hasSearches)
+	stopClients := clients.start(ctx, o)
 	err = newSchedule(o, nodes, faults, clients).run(ctx)
 	stopClients()
 	if err != nil {

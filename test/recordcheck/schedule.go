@@ -18,7 +18,12 @@ import (
 )
 
 // The values of -schedule.
-const rollbackSchedule, memberSchedule, siteSchedule = "rollbacks", "members", "sites"
+const (
+	rollbackSchedule    = "rollbacks"
+	memberSchedule      = "members"
+	siteSchedule        = "sites"
+	replacementSchedule = "replacements"
+)
 
 // The faults that the checker interprets. Each is recorded while every node with a disk is down.
 const (
@@ -69,9 +74,12 @@ func (s *schedule) run(ctx context.Context) error {
 			s.impairNodes,
 		},
 		siteSchedule: {s.loseSite, s.loseSite, s.loseSite, s.loseSite, s.cutLink, s.replaceMember, s.impairNodes},
+		replacementSchedule: {
+			s.splitFeatures, s.restartEverything, s.restartMajority, s.impairNodes, s.impairNodes, s.impairNodes,
+		},
 	}[s.scheduleName]
 	if episodes == nil {
-		return fmt.Errorf("-schedule is %q, expected rollbacks, members or sites", s.scheduleName)
+		return fmt.Errorf("-schedule is %q, expected rollbacks, members, sites or replacements", s.scheduleName)
 	}
 	deadline := time.Now().Add(s.duration)
 	for index := 0; time.Now().Before(deadline); index = (index + 1) % len(episodes) {
@@ -114,6 +122,32 @@ func (s *schedule) restartCluster(duringOutage func() error) error {
 	s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
 	s.recordFault("restart of the cluster", fmt.Sprint(len(nodes), " nodes"))
 	return errors.Join(applyToNodes(nodes, s.faults.Kill), duringOutage(), applyToNodes(nodes, s.faults.Start))
+}
+
+func (s *schedule) restartEverything(context.Context) error {
+	return s.restartCluster(func() error { return nil })
+}
+
+// splitFeatures impairs nodes during a split of the feature store. Later calls find the split complete.
+func (s *schedule) splitFeatures(ctx context.Context) error {
+	shardCount := fmt.Sprint(2 * s.nodes.Config.Stores.Feature.ShardCount)
+	command := []string{"shards", "split", "feature", "--shard-count", shardCount}
+	// The command is refused until every host has reconnected.
+	err := wait.Poll(ctx, time.Second, recoveryTimeout, func() error {
+		return s.runCommand(ctx, append(command, "--no-wait")...)
+	})
+	if err != nil {
+		return err
+	}
+	s.recordFault("split of the feature store, or its repetition", "")
+	if err := s.impairNodes(ctx); err != nil {
+		return err
+	}
+	return wait.Poll(ctx, time.Second, recoveryTimeout, func() error {
+		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+		defer cancel()
+		return s.runCommand(ctx, command...)
+	})
 }
 
 // copyEverything copies every disk and the backup location. The nodes must be down.

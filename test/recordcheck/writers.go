@@ -45,7 +45,7 @@ func (c *clients) createSchema(ctx context.Context) error {
 	schema := &genpinv1.Schema{
 		Documents: &genpinv1.DocumentSchema{Dimension: dimension, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT},
 	}
-	for _, name := range []string{baseGroup, markedGroup, wideGroup, featureSource} {
+	for _, name := range []string{baseGroup, markedGroup, wideGroup, featureSource, scoreGroup} {
 		schema.FeatureGroups = append(
 			schema.FeatureGroups,
 			&genpinv1.FeatureGroupSchema{Name: name, Columns: buildColumns("stamp")},
