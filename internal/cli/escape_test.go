@@ -77,3 +77,11 @@ func TestStatusQuotesASourceOnce(t *testing.T) {
 	require.NoError(t, writeAlignedText(&output, status, writeStatus))
 	assert.Equal(t, 3, strings.Count(output.String(), ` "first\nsecond"`), output.String())
 }
+
+func TestErrorOfTheClientHasOnePrefix(t *testing.T) {
+	var output strings.Builder
+	command := &cobra.Command{}
+	command.SetErr(&output)
+	printError(command, errors.New("genpin: closed"))
+	require.Equal(t, "genpin: closed\n", output.String())
+}

@@ -76,8 +76,9 @@ func writeAlignedText[Result any](output io.Writer, result Result, writeText fun
 }
 
 func printError(command *cobra.Command, err error) {
+	const prefix = "genpin: " // the client's errors have it already
 	// Further lines are indented, so that text from a file or server cannot pass for another message.
-	text := "genpin: " + escapeControls(strings.ReplaceAll(err.Error(), "\n", "\n  "))
+	text := prefix + escapeControls(strings.ReplaceAll(strings.TrimPrefix(err.Error(), prefix), "\n", "\n  "))
 	if isJSON(command) {
 		converted := apierror.FromError(err)
 		details := converted.ToProto()
