@@ -95,11 +95,20 @@ func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, 
 func (c *Client) BeginReplacement(ctx context.Context, group, name string) (*genpinv1.BackfillState, error) {
 	request := &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_FEATURE, Name: name, ReplacedGroup: group}
 	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)
-	if err == nil && state.ReplacedGroup != group {
-		return nil, apierror.NewInvalidField("replaced_group", group,
-			"the outbox has begun backfill %q without it; cancel that, and finish the upgrade", name)
+	if err != nil || state.ReplacedGroup == group {
+		return state, err
 	}
-	return state, err
+	// Release 1f8b8a7 has begun an ordinary backfill, which would refuse all others until it expires. One with chunks is
+	// older than this call.
+	if state.NextSequence <= 1 {
+		_, err = c.EndBackfill(ctx, &genpinv1.EndBackfillRequest{
+			Store: state.Store, BeginGeneration: state.BeginGeneration, HistoryId: state.HistoryId, Cancel: true,
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nil, apierror.NewInvalidField("replaced_group", group, "the outbox cannot replace a group yet; finish the upgrade")
 }
 
 // StageBackfillChunk returns once chunk is durable and bound to a generation, which takes as long as the store is behind.
