@@ -251,7 +251,7 @@ func TestEachGenerationIsOneCommitThroughKillsOfBrokerConnectorAndCapture(t *tes
 	const largeTransaction = "UPDATE tariffs SET price = price + 1"
 
 	waitForSource("the snapshot is visible", 0)
-	whileIdle(func() { servers.connector.stop(syscall.SIGTERM) })
+	whileIdle(servers.stopConnectorCleanly)
 	servers.startConnector(database.URL)
 	waitForSource("the connector has continued", source.commit("SELECT"))
 

@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -100,7 +102,7 @@ func (s *javaServers) createTopic(name string, partitionCount int32) {
 	})
 }
 
-// startConnector starts a worker that saves its offsets only when it is stopped with SIGTERM. After SIGKILL, the next
+// startConnector starts a worker that saves its offsets only in stopConnectorCleanly. After SIGKILL, the next
 // one therefore repeats everything since then. The connector's settings are those of docs/capture-kafka.md.
 func (s *javaServers) startConnector(sourceURL string) {
 	source, err := url.Parse(sourceURL)
@@ -138,6 +140,25 @@ event.converting.failure.handling.mode=fail
 `, source.Hostname(), source.Port(), password))
 	s.connector = s.startJava("org.apache.kafka.connect.cli.ConnectStandalone",
 		"worker.properties", "connector.properties")
+}
+
+// stopConnectorCleanly ends the connector's task, which saves its offsets, and then kills the worker. After SIGTERM, the
+// worker can wait forever for its REST server, before it has stopped the task.
+func (s *javaServers) stopConnectorCleanly() {
+	address := "http://" + s.workerAddress + "/connectors/shop/stop"
+	httpClient := &http.Client{Timeout: waitTimeout}
+	waitUntil(s.t, "the connector has stopped", func() bool {
+		request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPut, address, nil)
+		require.NoError(s.t, err)
+		response, err := httpClient.Do(request)
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		return response.StatusCode == http.StatusNoContent
+	})
+	require.FileExists(s.t, filepath.Join(s.directory, "offsets"))
+	s.connector.stop(syscall.SIGKILL)
 }
 
 // reserveAddresses returns loopback addresses that stay reserved while their servers are stopped.
