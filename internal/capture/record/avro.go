@@ -70,6 +70,7 @@ func compileAvro(source avro.Schema, named map[string]*avroType) *avroType {
 		compiled.schema = newArraySchema(compiled.members[0].schema)
 	case *avro.MapSchema:
 		compiled.members = []*avroType{compileAvro(typed.Values(), named)}
+		compiled.schema = newMapSchema(compiled.members[0].schema)
 	case *avro.EnumSchema:
 		for _, symbol := range typed.Symbols() {
 			compiled.names = append(compiled.names, quoteName(symbol))
@@ -198,11 +199,17 @@ func (t *avroTranscoder) appendValue(valueType *avroType, depth int) {
 
 // checkFinite appends a string for a number that JSON lacks, as Kafka Connect does.
 func (t *avroTranscoder) checkFinite(number float64) bool {
-	isFinite := math.Abs(number) <= math.MaxFloat64
-	if !isFinite {
+	switch {
+	case math.IsNaN(number):
 		t.output = append(t.output, `"NaN"`...)
+	case math.IsInf(number, 1):
+		t.output = append(t.output, `"Infinity"`...)
+	case math.IsInf(number, -1):
+		t.output = append(t.output, `"-Infinity"`...)
+	default:
+		return true
 	}
-	return isFinite
+	return false
 }
 
 func (t *avroTranscoder) readIndex(count int) (index int64, isValid bool) {

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 
@@ -151,7 +152,7 @@ func convertNested(encoder *jsontext.Encoder, decoder *jsontext.Decoder, schema 
 			if err != nil {
 				return err
 			}
-			memberSchema = schema.fields[name]
+			memberSchema = cmp.Or(schema.fields[name], schema.element)
 		}
 		if err := convertNested(encoder, decoder, memberSchema); err != nil {
 			return err

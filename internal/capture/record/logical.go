@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
+	"math"
 	"math/big"
 	"strconv"
 	"time"
@@ -34,6 +35,10 @@ var schemaByLogicalName = map[string]*Schema{
 	"org.apache.kafka.connect.data.Time":      newTimeSchema(time.Millisecond, timeLayout),
 	"org.apache.kafka.connect.data.Timestamp": newTimeSchema(time.Millisecond, timestampLayout),
 	"io.debezium.time.Date":                   newTimeSchema(day, dateLayout),
+	"io.debezium.time.IsoDate":                newISOSchema("2006-01-02Z", dateLayout),
+	"io.debezium.time.IsoTime":                newISOSchema("15:04:05Z", timeLayout),
+	"io.debezium.time.IsoTimestamp":           newISOSchema("2006-01-02T15:04:05Z", timestampLayout),
+	"io.debezium.time.MicroDuration":          {kind: mapping.Text, convert: refuseDuration},
 	"io.debezium.time.Time":                   newTimeSchema(time.Millisecond, timeLayout),
 	"io.debezium.time.MicroTime":              newTimeSchema(time.Microsecond, timeLayout),
 	"io.debezium.time.NanoTime":               newTimeSchema(time.Nanosecond, timeLayout),
@@ -63,25 +68,73 @@ func findLogicalSchema(name string, scale int) *Schema {
 	return &Schema{kind: mapping.Numeric, convert: convert}
 }
 
+// infinityByValue has what Debezium writes for PostgreSQL's infinities: in days, in milliseconds, in smaller units, and
+// in ISO 8601.
+var infinityByValue = map[string]string{
+	"2146033979": "infinity", "-2147472691": "-infinity",
+	"9223372036825200000": "infinity", "-9223372036832400000": "-infinity",
+	strconv.Itoa(math.MaxInt64): "infinity", strconv.Itoa(math.MinInt64): "-infinity",
+	"+5877611-06-21Z": "infinity", "-5877611-06-22Z": "-infinity",
+	"+292278994-08-16T23:00:00Z": "infinity", "-292275055-05-16T23:00:00Z": "-infinity",
+}
+
+var errTimeOutOfRange = errors.New("the value is not a time in the years 1 to 9999")
+
+// appendInfinity converts a value that is no time in the years 1 to 9999.
+func appendInfinity(text, input []byte) ([]byte, error) {
+	if infinity, isInfinite := infinityByValue[string(input)]; isInfinite {
+		return append(text, infinity...), nil
+	}
+	return nil, errTimeOutOfRange
+}
+
+// newISOSchema returns the schema of a text with time.precision.mode=isostring.
+func newISOSchema(inputLayout, layout string) *Schema {
+	convert := func(text, input []byte) ([]byte, error) {
+		instant, err := time.Parse(inputLayout, string(input))
+		if isBeforeYearOne := instant.Year() == 0 && layout != timeLayout; err != nil || isBeforeYearOne {
+			return appendInfinity(text, input)
+		}
+		return instant.AppendFormat(text, layout), nil
+	}
+	return &Schema{kind: mapping.Formatted, convert: convert}
+}
+
+func refuseDuration(_, _ []byte) ([]byte, error) {
+	return nil, errors.New("the connector has approximated the interval; give it interval.handling.mode=string")
+}
+
 // newTimeSchema returns the schema of a count of units since the epoch, or since midnight.
 func newTimeSchema(unit time.Duration, layout string) *Schema {
 	convert := func(text, input []byte) ([]byte, error) {
-		const minSeconds, maxSeconds = -62135596800, 253402300799
 		count, err := strconv.ParseInt(string(input), 10, 64)
-		seconds := float64(count) * unit.Seconds()
-		if err != nil || seconds < minSeconds || seconds > maxSeconds {
-			return nil, errors.New("the value is not a time in the years 1 to 9999")
+		if err != nil {
+			return nil, errTimeOutOfRange
 		}
-		if unit == day {
-			return time.Unix(int64(seconds), 0).UTC().AppendFormat(text, layout), nil
-		}
-		unitsPerSecond := int64(time.Second / unit)
-		if layout == timeLayout && seconds == day.Seconds() {
+		if layout == timeLayout && count == int64(day/unit) {
 			return append(text, "24:00:00"...), nil
 		}
-		return time.Unix(count/unitsPerSecond, count%unitsPerSecond*int64(unit)).UTC().AppendFormat(text, layout), nil
+		instant, isInRange := addToEpoch(count, unit)
+		if !isInRange {
+			return appendInfinity(text, input)
+		}
+		return instant.AppendFormat(text, layout), nil
 	}
 	return &Schema{kind: mapping.Formatted, convert: convert}
+}
+
+// addToEpoch returns false unless the result is in the years 1 to 9999, and count is neither extreme of its type.
+func addToEpoch(count int64, unit time.Duration) (instant time.Time, isInRange bool) {
+	const maxYear = 9999
+	if unit == day {
+		instant = time.Unix(int64(int32(count))*int64(day/time.Second), 0).UTC()
+		isInRange = count == int64(int32(count))
+	} else {
+		unitsPerSecond := int64(time.Second / unit)
+		instant = time.Unix(count/unitsPerSecond, count%unitsPerSecond*int64(unit)).UTC()
+		isInRange = count != math.MinInt64 && count != math.MaxInt64
+	}
+	return instant, isInRange && instant.Year() >= 1 && instant.Year() <= maxYear
 }
 
 // convertZonedTimestamp keeps a text that is not in RFC 3339, such as "infinity".

@@ -29,7 +29,20 @@ func TestConnectValuesGetTheTextsOfPostgreSQL(t *testing.T) {
 		{`"type": "int32", "name": "io.debezium.time.Date"`, `-1`, "1969-12-31", mapping.Formatted},
 		{`"type": "int64", "name": "io.debezium.time.MicroTime"`, `86400000000`, "24:00:00", mapping.Formatted},
 		{`"name": "io.debezium.time.MicroTimestamp"`, `-1500000`, "1969-12-31 23:59:58.5", mapping.Formatted},
-		{`"type": "int64", "name": "io.debezium.time.MicroTimestamp"`, `9223372036825200000`, "", mapping.Formatted},
+		{`"type": "int64", "name": "io.debezium.time.MicroTimestamp"`, `9223372036825200001`, "", mapping.Formatted},
+		{`"name": "io.debezium.time.MicroTimestamp"`, `253402300799999999`, "9999-12-31 23:59:59.999999", mapping.Formatted},
+		{`"name": "io.debezium.time.MicroTimestamp"`, `253402300800000000`, "", mapping.Formatted},
+		{`"name": "io.debezium.time.NanoTimestamp"`, `9223372036854775807`, "infinity", mapping.Formatted},
+		{`"name": "io.debezium.time.Timestamp"`, `-9223372036832400000`, "-infinity", mapping.Formatted},
+		{`"name": "io.debezium.time.Timestamp"`, `2146033979`, "1970-01-25 20:07:13.979", mapping.Formatted},
+		{`"name": "io.debezium.time.Date"`, `2146033979`, "infinity", mapping.Formatted},
+		{`"name": "io.debezium.time.Date"`, `4294967297`, "", mapping.Formatted},
+		{`"name": "io.debezium.time.IsoDate"`, `"2020-02-29Z"`, "2020-02-29", mapping.Formatted},
+		{`"name": "io.debezium.time.IsoDate"`, `"+5877611-06-21Z"`, "infinity", mapping.Formatted},
+		{`"name": "io.debezium.time.IsoDate"`, `"-0043-03-15Z"`, "", mapping.Formatted},
+		{`"name": "io.debezium.time.IsoTime"`, `"01:02:03.456789Z"`, "01:02:03.456789", mapping.Formatted},
+		{`"name": "io.debezium.time.IsoTimestamp"`, `"2020-02-29T01:02:00Z"`, "2020-02-29 01:02:00", mapping.Formatted},
+		{`"type": "int64", "name": "io.debezium.time.MicroDuration"`, `2802603500000`, "", mapping.Text},
 		{
 			`"type": "string", "name": "io.debezium.time.ZonedTimestamp"`,
 			`"2020-01-01T01:00:00.250000+01:00"`, "2020-01-01 00:00:00.25+00", mapping.Formatted,
@@ -84,8 +97,9 @@ func encodeNode(t *testing.T) ([]byte, *avroType) {
 	schema, err := avro.ParseWithCache(nodeSchema, "", &avro.SchemaCache{})
 	require.NoError(t, err)
 	encoded, err := avro.Marshal(schema, map[string]any{
-		"text": "a\"\u00e9", "numbers": []float64{0.1, math.NaN()}, "counts": map[string]int64{"k": math.MinInt64},
-		"color": "BLUE", "raw": []byte{255}, "nulls": []any{}, "flag": true, "next": nil,
+		"text": "a\"\u00e9", "numbers": []float64{0.1, math.NaN(), math.Inf(-1)},
+		"counts": map[string]int64{"k": math.MinInt64}, "color": "BLUE", "raw": []byte{255}, "nulls": []any{},
+		"flag": true, "next": nil,
 	})
 	require.NoError(t, err)
 	return encoded, compileAvro(schema, map[string]*avroType{})
@@ -96,14 +110,22 @@ func TestAvroBecomesJSON(t *testing.T) {
 	var transcoder avroTranscoder
 	text, err := transcoder.appendJSON(nil, encoded, writerType)
 	require.NoError(t, err)
-	require.Equal(t, `{"text":"a\"é","numbers":[0.1,"NaN"],"counts":{"k":-9223372036854775808},"color":"BLUE",`+
-		`"raw":"/w==","nulls":[],"flag":true,"next":null}`, string(text))
+	require.Equal(t, `{"text":"a\"é","numbers":[0.1,"NaN","-Infinity"],"counts":{"k":-9223372036854775808},`+
+		`"color":"BLUE","raw":"/w==","nulls":[],"flag":true,"next":null}`, string(text))
 	for length := range len(encoded) {
 		_, err := transcoder.appendJSON(nil, encoded[:length], writerType)
 		require.ErrorAs(t, err, new(*InvalidError), "a prefix of %d bytes", length)
 	}
 	_, err = transcoder.appendJSON(nil, append(encoded, 0), writerType)
 	require.ErrorAs(t, err, new(*InvalidError), "a trailing byte")
+}
+
+func TestLogicalValuesInAnAvroMapAreConverted(t *testing.T) {
+	schema := avro.MustParse(
+		`{"type": "map", "values": {"type": "bytes", "logicalType": "decimal", "precision": 6, "scale": 2}}`)
+	converted, err := convertValue([]byte(`{"fee":"B8Y="}`), compileAvro(schema, nil).schema)
+	require.NoError(t, err)
+	require.Equal(t, `{"fee":19.90}`, string(converted))
 }
 
 func TestDamagedAvroIsInvalidOrGivesValidJSON(t *testing.T) {

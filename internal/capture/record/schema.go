@@ -34,7 +34,7 @@ type Schema struct {
 	kind mapping.Kind
 	// convert is nil if the JSON value needs no conversion.
 	convert converter
-	// fields is set for a struct, and element for an array.
+	// fields is set for a struct, and element for an array or a map.
 	fields  map[string]*Schema
 	element *Schema
 	// defaults has the JSON of the default of each field of a struct that has one.
@@ -80,6 +80,10 @@ func newArraySchema(element *Schema) *Schema {
 		kind: mapping.JSON, element: element, hasNestedConversion: element.needsConversion(),
 		lacksPlaceholder: !hasPlaceholder,
 	}
+}
+
+func newMapSchema(element *Schema) *Schema {
+	return &Schema{kind: mapping.JSON, element: element, hasNestedConversion: element.needsConversion()}
 }
 
 // schemaByPrimitive has the primitive types of Kafka Connect's JSON and of Avro.
