@@ -42,7 +42,27 @@ Debezium marks a table's last record, but not that of each partition, and a firs
 | At `last` | It may be in an unmapped topic, and says nothing about other partitions. |
 | At the first END and a barrier after it | The producer sends one batch of each partition in a request, so an END passes up to 32 MB of a snapshot's backlog. |
 | Row counts from Debezium's notifications | Exact only with a set of all keys, because retries repeat records; another topic and setting. Not built. |
-| **Each table's last record, then 3 s without records, then another record in the transaction topic** | Chosen. Exact for topics with one partition. Otherwise one partition's leader would have to accept listings but not writes for that long. A late record is logged and applied. |
+| **Each table's last record, then 3 s without records, then another record in the transaction topic** | Chosen. A partition's leader would have to accept listings but not writes for that long. A late record is logged and applied. |
+
+An independent test, by a model that had not written the code, found three ways to a snapshot that is no commit:
+
+- **With an existing slot, Debezium's snapshot is not consistent** (`PostgresSnapshotChangeEventSource.connectionCreated` sets no
+  isolation level). Two rows that every transaction increments together arrived as 0 and 564. That happens after a reset of the
+  offsets, and after a kill during the first snapshot; the test in CI drops the slot, so it never saw one. The connector then sends
+  every transaction since the snapshot's start, so the state is exact from the first commit after the last read. The unit now ends
+  there, by the records' `ts_ms` and a margin of 3 s. Ending it at the transaction topic's current end needs no clock, but would
+  stage a backlog of any size, and is wrong while the connector is behind. No record says whether the slot was new.
+- The quiet period was the time between two barriers, so an outage of a broker filled it, just when the connector had records to
+  retry. Now a barrier adds at most 0.5 s, and the period begins again after a failed listing, and while a partition's in-sync
+  replicas are no majority (reading `min.insync.replicas` would need another permission). A topic with one partition is not exact
+  either, as was first claimed: a table without any record counts as empty.
+- Compaction keeps a partition's start offset at 0, so a snapshot was published without each row that was changed later. A missing
+  offset before a data record now stops it. Aborted records are missing too, but a marker follows them.
+
+The same test sent 31 values through the connector in five `time.precision.mode`s. A timestamp in the last second of 9999 was
+marked, `infinity` was marked or became the year 2262, and an interval was a count of microseconds with months of 30.4 days.
+`structured` stays JSON. With `event.converting.failure.handling.mode=warn`, a change of the primary key gives null for an unchanged
+`real[]` in TOAST. Marking that would also mark each true NULL with the documented settings, so it was left.
 
 ## Lag
 

@@ -51,7 +51,7 @@ type attempt struct {
 	transactions *transactionSequencer
 	// positions are those of transactions after the last whole unit.
 	positions sourcePositions
-	// sweeper is set while the open unit is a snapshot.
+	// sweeper is set while the open unit has a snapshot.
 	sweeper *capture.Sweeper
 	batch   batch
 	// isStopReported is true once the attempt has logged a stop that a newer snapshot can end.
@@ -260,6 +260,9 @@ func (a *attempt) queueBarrier(b *barrier) error {
 		return err
 	}
 	a.startPartitions(b)
+	if a.transactions != nil {
+		a.transactions.observeBarrier(b)
+	}
 	if b.marker == 0 {
 		return nil
 	}
@@ -319,6 +322,7 @@ func (a *attempt) handleStop(cause error) error {
 func (a *attempt) applyChange(ctx context.Context, applied *change) error {
 	switch {
 	case a.sweeper != nil:
+		// A delete gives a key that no item has.
 		keys := make([]mapping.Key, len(applied.events))
 		for index, put := range applied.events {
 			keys[index] = mapping.GetPutKey(put)

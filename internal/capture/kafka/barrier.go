@@ -27,6 +27,11 @@ type barrier struct {
 	marker uint64
 	// topics has an element for each topic of the attempt.
 	topics []listedTopic
+	// followsFailure is true if the previous listing has failed.
+	followsFailure bool
+	// degradedTopic names a topic with a partition whose in-sync replicas are no majority, or is empty. Such a partition
+	// can be listed while min.insync.replicas refuses all writes.
+	degradedTopic string
 }
 
 // listedTopic has no offsets if the topic does not exist.
@@ -46,10 +51,13 @@ type barrierLister struct {
 	names      []string
 	tableCount int
 	previous   *barrier
+	hasFailed  bool
 }
 
 func (l *barrierLister) listBarrier(ctx context.Context, marker uint64) (*barrier, error) {
 	b := &barrier{time: time.Now(), marker: marker, topics: make([]listedTopic, len(l.names))}
+	b.followsFailure = l.hasFailed
+	l.hasFailed = true
 	partitionCounts, err := l.describeTopics(ctx, b)
 	if err != nil {
 		return nil, err
@@ -79,10 +87,12 @@ func (l *barrierLister) listBarrier(ctx context.Context, marker uint64) (*barrie
 		return nil, err
 	}
 	l.previous = b
+	l.hasFailed = false
 	return b, nil
 }
 
-// describeTopics sets the ids of b, and returns the number of partitions of each topic. It bypasses the client's cache.
+// describeTopics sets the ids and the degraded topic of b, and returns the number of partitions of each topic. It
+// bypasses the client's cache.
 func (l *barrierLister) describeTopics(ctx context.Context, b *barrier) ([]int, error) {
 	request := kmsg.NewPtrMetadataRequest()
 	for _, name := range l.names {
@@ -106,6 +116,11 @@ func (l *barrierLister) describeTopics(ctx context.Context, b *barrier) ([]int, 
 		}
 		b.topics[index].id = described.TopicID
 		counts[index] = len(described.Partitions)
+		for _, part := range described.Partitions {
+			if hasMajority := 2*len(part.ISR) > len(part.Replicas); !hasMajority {
+				b.degradedTopic = name
+			}
+		}
 	}
 	return counts, nil
 }

@@ -33,9 +33,13 @@ type change struct {
 	// next is the position after the record.
 	next        position
 	recordBytes int
-	kind        changeKind
-	events      []*genpinv1.Event
-	eventBytes  int
+	// isData is false for the marker of a Kafka transaction, and for a gap.
+	isData bool
+	// followsCompaction is true if compaction has removed the record at the previous offset.
+	followsCompaction bool
+	kind              changeKind
+	events            []*genpinv1.Event
+	eventBytes        int
 	// err stops capture if the change is applied.
 	err error
 
@@ -54,4 +58,6 @@ type change struct {
 	changeCounts []int64
 	// commitTime is that of an END or a change, by the source's clock.
 	commitTime time.Time
+	// readTime is when the connector had read the row of a snapshot's record, by its own clock.
+	readTime time.Time
 }

@@ -52,7 +52,8 @@ func (c *converter) convertChunk(ctx context.Context, fetched *chunk) error {
 		converted := &fetched.changes[index]
 		converted.next = position{offset: source.Offset + 1, leaderEpoch: source.LeaderEpoch}
 		converted.recordBytes = changeOverheadBytes + len(source.Key) + len(source.Value)
-		if source.Attrs.IsControl() {
+		converted.isData = !source.Attrs.IsControl()
+		if !converted.isData {
 			continue
 		}
 		eventCount := len(c.events)
@@ -176,10 +177,19 @@ func (c *converter) convertPlainRecord(
 	}
 	var key record.Object
 	isMissing := func(name string) bool { return record.FindField(object.Fields, name) == nil }
-	if slices.ContainsFunc(table.Binding.Table.KeyColumns, isMissing) {
+	switch keyColumns := table.Binding.Table.KeyColumns; {
+	case slices.ContainsFunc(keyColumns, isMissing):
 		if key, err = c.decodeKey(ctx, table, source); err != nil {
 			return err
 		}
+	case isFirst && len(keyColumns) > 0 && len(source.Key) > 0:
+		if _, err = c.decodeKey(ctx, table, source); isInvalid(err) {
+			return newRefusal(`the key of the topic's first record is unusable (%v), so no tombstone would delete an item; `+
+				`remove "key" from the mapping if the topic has no tombstones`, err)
+		}
+	}
+	if err != nil {
+		return err
 	}
 	if err := table.Prepare(ctx, object, key); err != nil {
 		return err

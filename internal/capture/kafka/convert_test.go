@@ -80,6 +80,10 @@ func TestEnvelopesWithAndWithoutThePreviousRow(t *testing.T) {
 		{documents, "u", `{"id": 1, "embedding": [1]}`, `{"id": 1, "embedding": null}`, "^RetractDocument$"},
 		{documents, "u", `null`, `{"id": 1, "embedding": null}`, `^MarkInvalid "d-1": .* NULL or an unchanged`},
 		{documents, "u", `null`, `{"id": 1, "embedding": [1], "note": "x"}`, "^PutDocument$"},
+		{
+			documents, "u", `{"id": 1, "note": ""}`, `{"id": 1, "embedding": [1], "note": "` + placeholder + `"}`,
+			`^MarkInvalid "d-1": the value is an unchanged TOAST`,
+		},
 		{documents, "c", `null`, `{"id": 1, "embedding": [1], "note": "x", "note": "y"}`, "^MarkInvalid .*twice$"},
 		{"on_invalid: stop, " + documents, "x", `null`, `null`, "^stop: .*not a change in Debezium's envelope"},
 		{"on_invalid: omit, " + documents, "x", `null`, `null`, "^$"},
@@ -104,6 +108,25 @@ func TestDeleteWithOnlyDefaultsIsMarked(t *testing.T) {
 func TestPlainRecordWithoutAnItemIsMarked(t *testing.T) {
 	c := newTestConverter(t, `tables: [{topic: devices, nodes: [{type: device, id: "d-{id}"}]}]`)
 	require.Contains(t, describeChange(t, c, "", `{"id": null}`), "the record gives no item")
+}
+
+func TestTopicWhoseKeysNoTombstoneCouldUseIsRefused(t *testing.T) {
+	c := newTestConverter(t, `tables: [{topic: devices, key: [id], nodes: [{type: device, id: "d-{id}"}]}]`)
+	for key, isRefused := range map[string]bool{"\x00\x00\x00\x07": true, `{"serial": 7}`: true, "7": false, "": false} {
+		first := &kgo.Record{Topic: "devices", Key: []byte(key), Value: []byte(`{"id": 7}`)}
+		fetched := &chunk{records: []*kgo.Record{first}, firstRecord: first}
+		require.NoError(t, c.convertChunk(t.Context(), fetched))
+		require.Equal(t, isRefused, fetched.changes[0].err != nil, "%q", key)
+	}
+}
+
+func TestSnapshotRecordHasTheTimeOfItsOwnRead(t *testing.T) {
+	c := newTestConverter(t, `{debezium: {topic_prefix: p}, tables: [{table: d, nodes: [{type: d, id: "d-{id}"}]}]}`)
+	const value = `{"op": "r", "after": {"id": 1}, "ts_ms": 9000,
+		"source": {"connector": "postgresql", "snapshot": "last", "lsn": 5, "ts_ms": 1000}}`
+	fetched := &chunk{records: []*kgo.Record{{Value: []byte(value)}}}
+	require.NoError(t, c.convertChunk(t.Context(), fetched))
+	require.Equal(t, int64(9000), fetched.changes[0].readTime.UnixMilli())
 }
 
 func TestEachFormOfThePlaceholderMarksItsItem(t *testing.T) {

@@ -156,6 +156,9 @@ func (c *converter) convertEnvelope(
 		if err := c.readOrder(table.Binding.Table, operation, converted); err != nil {
 			return err
 		}
+		if converted.kind == snapshotKind {
+			converted.readTime = findTime(object.Fields)
+		}
 	}
 	rowSchema := object.Schema.GetField("after")
 	before := record.Object{Fields: c.envelope.before, Schema: rowSchema}
@@ -185,7 +188,7 @@ func (c *converter) convertEnvelope(
 		return err
 	}
 	if operation != "r" {
-		resolveUnavailableValues(table, after, oldRow, c.newRow, operation == "u")
+		resolveUnavailableValues(table, before, after, oldRow, c.newRow, operation == "u")
 	}
 	switch {
 	case operation == "u" && oldRow == nil:

@@ -10,7 +10,8 @@
 // # Invariants
 //
 //   - Each transaction of the stream ends at the end of a unit, and its checkpoint has the offsets after that unit. A
-//     unit is some records of one partition, a transaction of Debezium's source, or a snapshot of that source.
+//     unit is some records of one partition, a transaction of Debezium's source, or a snapshot of that source with the
+//     transactions that it overlaps.
 //   - A partition is never read from another offset than the saved one, nor from another topic with the same name.
 //   - A marker is reported once everything that the source had at its creation is submitted. Without transaction
 //     metadata, that is everything below a barrier that was listed after the creation.
@@ -31,7 +32,9 @@
 //
 // A snapshot replaces everything before it, including an earlier snapshot that was interrupted, so the sequencer skips
 // to the newest that it sees. It has no counts. It is taken to be whole once each of its tables has shown its last
-// record, and the transaction topic has advanced after snapshotQuietPeriod without a record of it.
+// record, and the transaction topic has advanced after snapshotQuietPeriod without a record of it, in which the
+// brokers were available. With an existing slot, the connector reads each table at its own time, and then sends the
+// transactions since the snapshot's start. So the unit ends only at a commit that follows the last of those reads.
 //
 // An END proves a marker if it was written after the marker's barrier, and committed after the marker's creation. The
 // first condition needs no clock, and notices a connector that has stopped. The second notices one that is behind.

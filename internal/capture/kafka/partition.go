@@ -29,6 +29,8 @@ type partition struct {
 	// consumed follows the last change that was applied or dropped, and committed the last of a whole unit.
 	consumed, committed position
 	fetchedOffset       int64
+	// compactedOffset is that of the last consumed change with followsCompaction, or 0. A sequencer may clear it.
+	compactedOffset int64
 	// endOffset is that of the latest barrier.
 	endOffset int64
 	// progressTime is that of the first barrier since the partition last advanced or was probed, or zero.
@@ -38,16 +40,19 @@ type partition struct {
 }
 
 func (p *partition) push(changes []change) {
+	for index := range changes {
+		pushed := &changes[index]
+		// The client also skips aborted records, but their producer's next record is a marker.
+		pushed.followsCompaction = pushed.isData && pushed.next.offset > p.fetchedOffset+1
+		p.queuedBytes += pushed.recordBytes
+		p.fetchedOffset = pushed.next.offset
+	}
 	if len(p.queue) == 0 {
 		p.queue = changes
 	} else {
 		p.queue = append(p.queue, changes...)
 	}
-	for index := range changes {
-		p.queuedBytes += changes[index].recordBytes
-	}
 	p.progressTime = time.Time{}
-	p.fetchedOffset = changes[len(changes)-1].next.offset
 }
 
 // getHead returns the oldest queued change, or nil.
@@ -66,6 +71,9 @@ func (p *partition) pop() *change {
 	}
 	p.queuedBytes -= head.recordBytes
 	p.consumed = head.next
+	if head.followsCompaction {
+		p.compactedOffset = head.next.offset - 1
+	}
 	p.topic.hasEvents = p.topic.hasEvents || len(head.events) > 0
 	return head
 }

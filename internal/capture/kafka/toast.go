@@ -43,8 +43,10 @@ func isPlaceholder(value []byte) bool {
 }
 
 // resolveUnavailableValues replaces each value of newRow that the source did not send with that of oldRow, or else
-// makes it Invalid. newRow was read from after, and oldRow may be nil.
-func resolveUnavailableValues(table *record.Table, after record.Object, oldRow, newRow []mapping.Value, isUpdate bool) {
+// makes it Invalid. newRow was read from after, and oldRow from before or is nil.
+func resolveUnavailableValues(
+	table *record.Table, before, after record.Object, oldRow, newRow []mapping.Value, isUpdate bool,
+) {
 	for _, field := range after.Fields {
 		isUnavailable := isPlaceholder(field.Value)
 		isAmbiguous := isUpdate && oldRow == nil && string(field.Value) == "null"
@@ -52,9 +54,12 @@ func resolveUnavailableValues(table *record.Table, after record.Object, oldRow, 
 			continue
 		}
 		name := string(field.Name)
+		// Without REPLICA IDENTITY FULL, an update can have a previous row with only its key.
+		previous := record.Field{Name: field.Name, Value: record.FindField(before.Fields, name)}
+		hasPrevious := oldRow != nil && previous.Value != nil && !isFallback(previous, before.Schema)
 		switch index := table.FindColumn(name); {
 		case index < 0:
-		case isUnavailable && oldRow != nil && oldRow[index].State == mapping.Present:
+		case isUnavailable && hasPrevious && !isPlaceholder(previous.Value):
 			newRow[index] = oldRow[index]
 		case isUnavailable:
 			newRow[index] = mapping.Value{State: mapping.Invalid, Text: unavailableCause}

@@ -6,12 +6,8 @@ import (
 	"time"
 )
 
-// snapshotQuietPeriod exceeds the time in which a connector that writes one partition also writes each other one for
-// which it has records. After a partition was unavailable, that includes retry.backoff.max.ms, by default 1 s.
-const snapshotQuietPeriod = 3 * time.Second
-
 // snapshotRemedy ends the messages of the stops that a newer snapshot ends.
-const snapshotRemedy = "; then reset the connector's offsets, so that it takes a new snapshot"
+const snapshotRemedy = "; then reset the connector's offsets and drop its slot, so that it takes a new snapshot"
 
 // sourcePositions are the positions in the log of Debezium's source that a checkpoint has.
 type sourcePositions struct {
@@ -22,8 +18,8 @@ type sourcePositions struct {
 	Unended []string `json:"unended,omitzero"`
 }
 
-// transactionSequencer makes a unit of each transaction and snapshot of Debezium's source. The package comment
-// explains the protocol.
+// transactionSequencer makes a unit of each transaction of Debezium's source, and of each snapshot with the
+// transactions that it overlaps. The package comment explains the protocol.
 type transactionSequencer struct {
 	tables []*topic
 	// log is the partition of the transaction topic.
@@ -31,9 +27,11 @@ type transactionSequencer struct {
 	positions sourcePositions
 	// newestSnapshot is the highest position of a snapshot among the changes that were queued.
 	newestSnapshot uint64
-	// snapshot is set while the current unit is the snapshot at positions.Snapshot.
+	// snapshot is set while the records of the snapshot at positions.Snapshot are read.
 	snapshot *snapshotProgress
-	// transaction is set while the current unit is the transaction whose END is the head of log.
+	// consistentTime is set while the current unit has records of a snapshot. It ends at the first commit from then on.
+	consistentTime time.Time
+	// transaction is set while the changes of the transaction whose END is the head of log are read.
 	transaction *transactionProgress
 	// lastEnd is that of the last unit that this sequencer has committed, or nil.
 	lastEnd *change
@@ -43,16 +41,6 @@ type transactionSequencer struct {
 	failureLogEnd int64
 	// lateRecordCount is the number of a snapshot's records that were applied after its unit.
 	lateRecordCount int
-}
-
-type snapshotProgress struct {
-	// hasSuccessor and hasLast have an element for each table.
-	hasSuccessor, hasLast []bool
-	// quietTime is the time of the first barrier below which no record of the snapshot was left, or zero.
-	quietTime time.Time
-	// quietLogEnd is the end of the transaction topic in the latest barrier up to the end of the quiet period.
-	quietLogEnd  int64
-	isQuietEnded bool
 }
 
 type transactionProgress struct {
@@ -132,7 +120,9 @@ func (s *transactionSequencer) advance(barrierTime time.Time) step {
 		return step{kind: waitStep}
 	}
 	if s.snapshot != nil {
-		return s.finishSnapshot(barrierTime)
+		if next := s.finishSnapshot(barrierTime); s.snapshot != nil {
+			return next
+		}
 	}
 	ids := append(removeID(s.positions.Unended, end.transactionID), end.transactionID)
 	s.transaction = &transactionProgress{ids: ids, number: 1}
@@ -195,6 +185,8 @@ func (s *transactionSequencer) cleanHead(tableIndex int, p *partition, end *chan
 			return s.takeSnapshotRecord(tableIndex, p)
 		}
 		p.pop()
+		// What compaction has removed before an obsolete record was obsolete too.
+		p.compactedOffset = 0
 	}
 	return step{kind: waitStep}
 }
@@ -223,51 +215,6 @@ func (s *transactionSequencer) isObsolete(head, end *change) (bool, error) {
 		s.log.topic.name, head.transactionID, snapshotRemedy)
 }
 
-func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition) step {
-	head := p.getHead()
-	switch {
-	case head.logPosition != s.positions.Snapshot:
-		return step{kind: stopStep, err: fmt.Errorf("%s belongs to a snapshot at position %d of the database, which is "+
-			"below the applied position %d, as after a restore%s", p.describeHead(), head.logPosition, s.positions.Applied,
-			startOverRemedy)}
-	case s.snapshot == nil:
-		s.lateRecordCount++
-	default:
-		s.snapshot.hasSuccessor[tableIndex] = s.snapshot.hasSuccessor[tableIndex] || head.hasSuccessor
-		s.snapshot.hasLast[tableIndex] = s.snapshot.hasLast[tableIndex] || head.isLast
-		s.snapshot.quietTime = time.Time{}
-	}
-	return step{kind: applyStep, change: p.pop()}
-}
-
-// finishSnapshot is called while no record of the snapshot is left below the barrier.
-func (s *transactionSequencer) finishSnapshot(barrierTime time.Time) step {
-	progress := s.snapshot
-	if progress.quietTime.IsZero() {
-		progress.quietTime = barrierTime
-		progress.isQuietEnded = false
-	}
-	if !progress.isQuietEnded {
-		progress.quietLogEnd = s.log.endOffset
-		progress.isQuietEnded = barrierTime.Sub(progress.quietTime) >= snapshotQuietPeriod
-	}
-	if s.log.endOffset == progress.quietLogEnd || s.findIncompleteTable() != nil {
-		return step{kind: waitStep}
-	}
-	s.snapshot = nil
-	return step{kind: commitStep}
-}
-
-// findIncompleteTable returns a table of the snapshot whose last record is missing, or nil.
-func (s *transactionSequencer) findIncompleteTable() *topic {
-	for index, table := range s.tables {
-		if s.snapshot.hasSuccessor[index] && !s.snapshot.hasLast[index] {
-			return table
-		}
-	}
-	return nil
-}
-
 func (s *transactionSequencer) advanceTransaction() step {
 	progress := s.transaction
 	end := s.log.getHead()
@@ -285,9 +232,14 @@ func (s *transactionSequencer) advanceTransaction() step {
 		progress.tableIndex = 0
 	}
 	s.positions.Applied = end.logPosition
-	s.lastEnd = s.log.pop()
+	s.log.pop()
 	s.transaction = nil
 	s.positions.Unended = nil
+	if end.commitTime.Before(s.consistentTime) {
+		return step{kind: applyStep, change: end}
+	}
+	s.consistentTime = time.Time{}
+	s.lastEnd = end
 	return step{kind: commitStep}
 }
 
@@ -332,6 +284,8 @@ func (s *transactionSequencer) describeWait() string {
 		return "reading the connector's snapshot: " + describeBacklog(unknown)
 	case s.snapshot != nil && s.findIncompleteTable() != nil:
 		return "waiting for the rest of the connector's snapshot in topic " + s.findIncompleteTable().name
+	case s.snapshot != nil && s.snapshot.degradedTopic != "":
+		return "waiting for the replicas of topic " + s.snapshot.degradedTopic + ", which may delay the connector's snapshot"
 	case unknown != nil:
 		return describeBacklog(unknown)
 	case s.transaction != nil:

@@ -39,6 +39,8 @@ type connectorModel struct {
 	previousCommit uint64
 	// sequence has the records since the connector's saved offset.
 	sequence []outgoing
+	// snapshotRecordCount is the number of records of the last snapshot.
+	snapshotRecordCount int
 	// partitions has what the brokers have.
 	partitions [logQueue + 1][]change
 }
@@ -65,7 +67,7 @@ func (m *connectorModel) commit(changeCount int, hasEnd bool) {
 	id := strconv.FormatUint(m.position, 10)
 	begin := change{kind: beginKind, transactionID: id, logPosition: m.position - 1}
 	m.sequence = append(m.sequence, outgoing{logQueue, begin})
-	commitTime := time.UnixMilli(int64(m.position))
+	commitTime := m.getTime()
 	counts := make([]int64, tableCount)
 	for index := range changeCount {
 		tableIndex := m.random.IntN(tableCount)
@@ -86,22 +88,39 @@ func (m *connectorModel) commit(changeCount int, hasEnd bool) {
 	m.previousCommit = m.position
 }
 
-// takeSnapshot is the start of a connector without offsets. Each table has at least one row, so that it shows.
+// getTime returns the time of the current position. Two commits are further apart than maxClockSkew.
+func (m *connectorModel) getTime() time.Time { return time.Unix(2*int64(m.position), 0) }
+
+// takeSnapshot is the start of a connector without offsets. Each table has a row that no transaction changes, so that
+// it shows. Transactions commit between the reads of the tables, and the connector sends them afterwards.
 func (m *connectorModel) takeSnapshot() {
-	state := tableState{}
 	m.position += 2
 	m.previousCommit = 0
 	m.sequence = nil
+	start := m.position
+	m.states[start] = tableState{}
 	for tableIndex := range tableCount {
-		for row := m.random.IntN(rowCount); row >= 0; row-- {
-			events := newEvents(fmt.Sprint(tableIndex, "-", row), fmt.Sprint("snapshot ", m.position))
-			state.applyEvents(events)
-			m.sequence = append(m.sequence, outgoing{tableIndex*partitionCount + m.random.IntN(partitionCount), change{
-				kind: snapshotKind, logPosition: m.position, hasSuccessor: row > 0, isLast: row == 0, events: events,
-			}})
+		for row := m.random.IntN(rowCount + 1); row <= rowCount; row++ {
+			m.states[start][fmt.Sprint(tableIndex, "-", row)] = fmt.Sprint("snapshot ", start)
 		}
 	}
-	m.states[m.position] = state
+	var records []outgoing
+	for tableIndex := range tableCount {
+		for range m.random.IntN(3) {
+			m.commit(m.random.IntN(6), true)
+		}
+		for row := range rowCount + 1 {
+			id := fmt.Sprint(tableIndex, "-", row)
+			if value, exists := m.states[m.position][id]; exists {
+				records = append(records, outgoing{tableIndex*partitionCount + m.random.IntN(partitionCount), change{
+					kind: snapshotKind, logPosition: start, hasSuccessor: row < rowCount, isLast: row == rowCount,
+					readTime: m.getTime(), events: newEvents(id, value),
+				}})
+			}
+		}
+	}
+	m.snapshotRecordCount = len(records)
+	m.sequence = append(records, m.sequence...)
 }
 
 // write gives each partition a prefix of its records in m.sequence, which has at least those before minCount.
@@ -153,7 +172,7 @@ func (c *consumerModel) restart(newestSnapshot uint64) {
 }
 
 func (c *consumerModel) listBarrier() {
-	c.barrierTime = c.barrierTime.Add(snapshotQuietPeriod / 2)
+	c.barrierTime = c.barrierTime.Add(maxQuietStep)
 	for index, p := range c.partitions {
 		p.endOffset = int64(len(c.source.partitions[index]))
 	}
@@ -208,6 +227,7 @@ func TestEachUnitIsOneCommitThroughRepetitionsLostEndsAndSnapshots(t *testing.T)
 				if round == 0 && seed%2 == 0 || random.IntN(8) == 0 {
 					source.takeSnapshot()
 					if isInterrupted := random.IntN(2) == 0; isInterrupted {
+						source.sequence = source.sequence[:source.snapshotRecordCount]
 						source.write(0)
 						source.takeSnapshot()
 					}
