@@ -126,3 +126,10 @@ value after set 1's first new cut, in a later epoch, and a later write to each s
 
 `TestCoordinatorsWithDisksFromBeforeAReplacementCanSkipTheRemovedOne` failed once during this review. `coordinator-0` began to listen 44 ms after `skip-member` had run, which says that
 such a member was not told. The test now waits until all three listen. Its assertions are unchanged. A second model read that change, and found it as strict.
+
+## Two failures under the race detector at a load above 100
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestModelIsReplacedUnderLoad`: one vector was missing after the backfill | `BeginBackfill` returns before its generation is published. The test's first fetch read two or three generations earlier, in 4 of 6 runs. An edit between the two was then overwritten by the vector of the older text, which rightly did not count | It waits for the publication, and asserts the generation of each fetch. The manual now states the rule |
+| `TestResponseSizeIsBounded`: no answer in 40 s | It allocates 750 MB under the race detector, and needs 3.3 s of CPU, half of it in the kernel. The process was silent for most of the 40 s; that this was starvation is inferred, not shown. The package has passed every run on a quiet machine | The store tests' limit on a hang is 2 minutes. No assertion changed |

@@ -130,6 +130,8 @@ func (m *migration) backfillNewModel() {
 	const store = genpinv1.Store_STORE_DOCUMENT
 	state, err := m.client.BeginBackfill(m.ctx, store, newModel.name)
 	require.NoError(m.t, err)
+	// The backfill wins over edits up to its begin_generation, so the fetches must include them.
+	m.waitForPublication()
 	for first := 0; first < articleCount; first += chunkSize {
 		query := &genpinv1.DocumentQuery{}
 		for index := range chunkSize {
@@ -137,6 +139,7 @@ func (m *migration) backfillNewModel() {
 		}
 		response, err := m.client.GetContext(m.ctx, &genpinv1.GetContextRequest{Documents: query})
 		require.NoError(m.t, err)
+		require.GreaterOrEqual(m.t, response.Generation, state.BeginGeneration)
 		chunk := &genpinv1.BackfillChunk{Store: store, BeginGeneration: state.BeginGeneration, Sequence: state.NextSequence}
 		for _, document := range response.Documents {
 			chunk.Events = append(chunk.Events, newModel.buildPut(document.Id, document.Text))

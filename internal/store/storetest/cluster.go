@@ -22,7 +22,7 @@ import (
 const (
 	setCount          = 2
 	heartbeatInterval = 50 * time.Millisecond
-	waitTimeout       = 40 * time.Second
+	waitTimeout       = 2 * time.Minute
 	pollInterval      = 2 * time.Millisecond
 )
 
