@@ -117,7 +117,8 @@ func (l *barrierLister) describeTopics(ctx context.Context, b *barrier) ([]int, 
 		b.topics[index].id = described.TopicID
 		counts[index] = len(described.Partitions)
 		for _, part := range described.Partitions {
-			if hasMajority := 2*len(part.ISR) > len(part.Replicas); !hasMajority {
+			// A service with Kafka's protocol and its own storage may list no replicas.
+			if hasMajority := 2*len(part.ISR) > len(part.Replicas); !hasMajority && len(part.Replicas) > 0 {
 				b.degradedTopic = name
 			}
 		}

@@ -86,16 +86,19 @@ func TestBarrierShowsFailedListingsAndMissingReplicas(t *testing.T) {
 	client, err := kgo.NewClient(kgo.SeedBrokers(broker.ListenAddrs()...))
 	require.NoError(t, err)
 	defer client.Close()
-	lister := &barrierLister{client: client, names: []string{"devices"}, tableCount: 1}
+	lister := &barrierLister{client: client, names: []string{"devices", "unreplicated"}, tableCount: 2}
 	broker.ControlKey(int16(kmsg.Metadata), func(request kmsg.Request) (kmsg.Response, error, bool) {
 		response := request.ResponseKind().(*kmsg.MetadataResponse)
 		response.Topics = []kmsg.MetadataResponseTopic{{
 			Topic:      &lister.names[0],
 			Partitions: []kmsg.MetadataResponseTopicPartition{{Replicas: []int32{0, 1, 2}, ISR: []int32{0}}},
+		}, {
+			Topic:      &lister.names[1],
+			Partitions: []kmsg.MetadataResponseTopicPartition{{}},
 		}}
 		return response, nil, true
 	})
-	degraded := &barrier{topics: make([]listedTopic, 1)}
+	degraded := &barrier{topics: make([]listedTopic, 2)}
 	_, err = lister.describeTopics(t.Context(), degraded)
 	require.NoError(t, err)
 	require.Equal(t, "devices", degraded.degradedTopic)
