@@ -117,6 +117,8 @@ Commit 67cd8c8e on a quiet Zen 3 with 32 CPUs. Its one virtual disk also held th
 | 30,000 and 50,000 | The disk saturates at 108,000 reads/s. 13,700 reads/s are answered, and the others refused |
 
 The first row has as many disk reads as the 10 minutes, and half the latency. So the disk alone does not explain their p99.
+Two serial parts are suspects, because this profile has one gateway. The graph host made every walk's first attempt on the one stream's goroutine, which an earlier profile shows 80% busy;
+walks now go to a worker at once while the previous batch has missed. And the gateway adds a second loop only at 85%. Neither was measured on a quiet machine, so the gain is unknown.
 
 | `local` with 1M customers, all cached, 20 s, alternated | `disk` | `memory` |
 |---|---|---|

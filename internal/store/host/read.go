@@ -27,6 +27,8 @@ const (
 	// search at length or read from a disk. Beyond these totals they are refused.
 	MaxConcurrentBatches  = 2048
 	maxConcurrentSearches = 8192
+	// From maxEarlyBatches on, a batch is tried from memory first, so that a stalled disk gets no cached one refused.
+	maxEarlyBatches = 64
 	// A response buffer starts at twice the size of the stream's previous response, within these bounds.
 	minResponseBufferBytes = 4 << 10
 	maxResponseBufferBytes = 1 << 20
@@ -92,8 +94,10 @@ type readStream struct {
 	stream           genpinv1.StoreService_ReadServer
 	sendMutex        wait.Mutex
 	lastResponseSize atomic.Int64
-	workers          *wait.Workers
-	running          sync.WaitGroup
+	// hasMissed reports whether the last batch needed the disk.
+	hasMissed atomic.Bool
+	workers   *wait.Workers
+	running   sync.WaitGroup
 }
 
 // Read implements StoreService.
@@ -126,7 +130,9 @@ func (c *readStream) dispatchBatch(batch *readBatch) {
 	c.metrics.walks.Add(float64(len(batch.walks)))
 	searchCount := int64(len(batch.searches))
 	c.metrics.searches.Add(float64(searchCount))
-	isQuick := !c.isAboutToReach(batch.newestGeneration) && c.storage.IsQuick(batch.searches)
+	// Walks that will need a goroutine for the disk get it at once, because first attempts would saturate this one.
+	expectsMiss := len(batch.walks) > 0 && c.hasMissed.Load() && c.batchCount.Load() < maxEarlyBatches
+	isQuick := !expectsMiss && !c.isAboutToReach(batch.newestGeneration) && c.storage.IsQuick(batch.searches)
 	if isQuick && c.answerFromMemory(batch) {
 		return
 	}
@@ -182,6 +188,7 @@ func (c *readStream) answerFromMemory(batch *readBatch) (isAnswered bool) {
 	batch.attempt.session.IsNonBlocking = true
 	buffer := c.buildResponse(batch, nil)
 	postponedCount := batch.attempt.getPostponedCount()
+	c.hasMissed.Store(postponedCount > 0)
 	if postponedCount == 0 {
 		batch.releaseToPool()
 		c.sendBuffer(buffer)
