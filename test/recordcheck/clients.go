@@ -213,7 +213,9 @@ func (c *clients) repeatCall(ctx context.Context, method history.Method, request
 		if failure == nil {
 			return true
 		}
-		if wait.Sleep(ctx, retryDelay) != nil || failure.IsRefusal() {
+		// docs/api.md says to retry a read whose session's generation was not published by its deadline.
+		isFinal := failure.IsRefusal() && failure.Reason != "GENERATION_NOT_PUBLISHED"
+		if wait.Sleep(ctx, retryDelay) != nil || isFinal {
 			return false
 		}
 	}
@@ -250,12 +252,19 @@ func (c *clients) waitForService(ctx context.Context) error {
 func (c *clients) scanMarkers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
 	defer cancel()
-	barrier := &genpinv1.AppendRequest{
-		Transactions: []*genpinv1.Transaction{{Events: c.buildMarker(c.newStamp("barrier"))}},
-	}
 	receipt := &genpinv1.AppendResponse{}
-	if failure := c.call(history.Append, barrier, receipt); failure != nil {
-		return fmt.Errorf("append before the scan: %w", failure)
+	for {
+		// A repeated one-off append can be applied twice, so each attempt has its own stamp.
+		barrier := &genpinv1.AppendRequest{
+			Transactions: []*genpinv1.Transaction{{Events: c.buildMarker(c.newStamp("barrier"))}},
+		}
+		failure := c.call(history.Append, barrier, receipt)
+		if failure == nil {
+			break
+		}
+		if failure.IsRefusal() || wait.Sleep(ctx, retryDelay) != nil {
+			return fmt.Errorf("append before the scan: %w", failure)
+		}
 	}
 	var group errgroup.Group
 	group.SetLimit(readerCount)

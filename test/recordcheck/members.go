@@ -186,7 +186,15 @@ func (s *schedule) changeMembers(ctx context.Context, group []*cluster.Node, rem
 			err = errors.Join(err, injectionError, wait.Sleep(ctx, drawDuration(s.random, 2*time.Second)), repair())
 		}
 	}
-	commandError := s.runCommand(ctx, arguments...)
+	var commandError error
+	// The command fails at once while the restarted processes have yet to listen. Any other error is final.
+	_ = wait.Poll(ctx, 200*time.Millisecond, recoveryTimeout, func() error {
+		commandError = s.runCommand(ctx, arguments...)
+		if commandError != nil && strings.Contains(commandError.Error(), "genpin: none of the nodes") {
+			return commandError
+		}
+		return nil
+	})
 	if err := errors.Join(err, commandError); err != nil {
 		return err
 	}

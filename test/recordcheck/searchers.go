@@ -86,7 +86,7 @@ func (c *clients) enableIndexes(ctx context.Context) error {
 	if !c.repeatCall(ctx, history.ExtendSchema, schema, &genpinv1.Schema{}) {
 		return errors.New("recall and keywords were not added to the schema")
 	}
-	return nil
+	return c.waitForSchema(ctx, &genpinv1.DocumentQuery{Text: "word"})
 }
 
 func drawSearch(random *rand.Rand) *genpinv1.GetContextRequest {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/types/known/structpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wait"
 	"github.com/bilmora/genpin/test/audit/history"
 )
@@ -54,7 +55,20 @@ func (c *clients) createSchema(ctx context.Context) error {
 	if !c.repeatCall(ctx, history.ExtendSchema, schema, &genpinv1.Schema{}) {
 		return errors.New("the schema was not created")
 	}
-	return nil
+	return c.waitForSchema(ctx, &genpinv1.DocumentQuery{Vector: queryVector})
+}
+
+// waitForSchema waits until every gateway accepts query, because ExtendSchema waits only 2 s for its publication.
+func (c *clients) waitForSchema(ctx context.Context, query *genpinv1.DocumentQuery) error {
+	return wait.Poll(ctx, retryDelay, recoveryTimeout, func() error {
+		for _, gateway := range c.connections[cluster.RoleGateway] {
+			_, err := genpinv1.NewReadServiceClient(gateway).GetContext(ctx, &genpinv1.GetContextRequest{Documents: query})
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 // buildValues returns the stamp, and a column that holds its own name for each of columnNames.
