@@ -17,6 +17,29 @@ replica was lost. A host that had joined, and has not reported to the present le
 Clients must learn the new gateways, or the rebuilt site's applications keep reading from another site. Following the cluster's list always would move a client off its proxy, or a batch job
 off its own gateway. So only a client that was given every gateway follows. The first version fetched the list after a second, and never followed if it had changed by then.
 
+## The gateways come last
+
+`site-loss` at its full 60,000 reads/s failed reads with `OVERLOADED` during the rebuild. The new gateways took their site's 20,000 reads/s at once, and sent every step of each read, and every document of a cold cache, across sites.
+The command now adds them once the hosts have their shards. Until then their clients stay at the next site, for one round trip a read. One run of each on the same machine, whose host withheld 2 to 3 cores:
+
+| Gateways | Errors | Unavailable seconds | Rebuild | The other sites' local p99 during it |
+|---|--:|--:|--:|---|
+| First | 94,743 | 3.98 | 29.8 s | Failed reads |
+| **Last** | 0 | 1.52 | 16.2 s | 209 ms |
+
+A rebuild at the old addresses has no such order, because clients still list those gateways. Start them last.
+
+## What still delays the other sites
+
+| Experiment, on a machine with other work | Result |
+|---|---|
+| The same schedule at 10,000 reads/s | In 10 of the rebuild's 11 seconds their local p99 was 7 to 13 ms, as before it. In the other, all three sites and the generator stalled together |
+| At 48,000 reads/s | 15 to 30 ms before, and a plateau of about 75 ms during it. That is a read from the farthest site, which a gateway chooses when its local host has stalled for 30 ms |
+| Execution traces of a surviving graph host, document host and gateway | No more time was spent waiting for a lock. Spans above 8 ms, mostly of a goroutine that was running, rose from 13, 32 and 11 in 2 s to 31, 178 and 119, at arbitrary lines |
+
+The gateway takes no part in a transfer, and was affected as much. So the threads were descheduled: the seven new processes take 3 to 4 cores of the same machine. Wrong guesses were that the senders' encoding holds the hosts' processors, and that
+probes of the new hosts slow the gateway's pacer. The effect on machines of their own is unmeasured.
+
 ## Pacing
 
 | Option | Verdict |
