@@ -45,3 +45,24 @@ So the loss itself is cheap, and the restart and the rebuild cause the miss. **T
 The cause was not isolated. The new site's nodes share the other sites' processors here, on a machine that the doubled rate had already saturated. Two things in the product may add to it:
 the outbox's copy of its log is not paced, and new gateways take their site's clients before its hosts have the shards, so they read from the other sites with cold caches.
 Pacing was not compared with its absence at one rate, so its gain is unmeasured.
+
+## At commit `e478e9ab`
+
+The machine's host withheld under 0.1 cores. Neither run had a violation.
+
+| Run | Result |
+|---|---|
+| `site-partitions`, 30,000 reads/s | Valid, and no error outside the isolated or slowed site. At most 0.21 unavailable seconds. The slowest append took 1.10 to 1.38 s when a link was cut or the leaders' site isolated, and 1.76 s with the slow site |
+| `site-loss`, 60,000 reads/s | **Invalid** (40 ms late), **2,912 `OVERLOADED`**, all during the rebuild, and 2.42 unavailable seconds |
+
+## At commit `74ae199f`
+
+The machine's host withheld 1 to 3 cores. This commit [adds a rebuilt site's gateways last](site-rebuild.md#the-gateways-come-last), and does not yet [avoid split votes](sites.md#distance-and-faults).
+
+| Run | Result |
+|---|---|
+| `sites`, 30,000 reads/s, 10 s | Valid. Local p99 **9.3, 9.5 and 8.7 ms**, default 39.4, 39.4 and 49.7 ms, visibility 348 ms, 1.03 copies, 16.7 cores |
+| `site-loss`, 60,000 reads/s, with CPU profiles of three processes | **Invalid** (9.7 ms late). No error, 1.52 unavailable seconds, most of them at the restart of the outbox's leader. Slowest append 1.88 s, rebuild 16.2 s |
+
+Confirmations stay [without a relay](site-relays.md#confirmations-do-not). At the peak all traffic into a site, confirmations included, is 1.03 times the log, so a relay could save at most 3%.
+Default reads have 0.3 to 0.6 ms left of their target, and a relay would add two hops.
