@@ -45,6 +45,7 @@ type driver struct {
 	busyTime atomic.Int64
 	// largeWork is set for the loop of large reads. Its steps hold that lock, on goroutines of their own.
 	largeWork *largeWorkLock
+	processor *secondProcessor
 
 	mutex     sync.Mutex
 	isRunning bool
@@ -187,6 +188,9 @@ func (d *driver) runSteps() {
 		endTime := d.clock.getTime()
 		d.busyTime.Add(int64(d.meter.endStep(endTime - d.now)))
 		d.setAlarm(wakeAt, endTime)
+		if d.loop.CountReads() >= surgeReadCount {
+			d.processor.request()
+		}
 		if isOverloaded := d.loop.IsOverloaded(); isOverloaded != d.isOverloaded.Load() {
 			d.isOverloaded.Store(isOverloaded)
 		}
@@ -261,7 +265,7 @@ func (d *driver) writeOutput(output *stepOutput) {
 	}
 	for _, oversized := range output.oversized {
 		oversized.read.Err = nil
-		d.overflow.largeWork.announceWork()
+		d.processor.request()
 		d.overflow.submitReads(oversized.caller, d.overflow.isOverloaded.Load(), oversized.read)
 	}
 	*output = stepOutput{

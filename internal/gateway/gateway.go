@@ -30,8 +30,16 @@ const (
 	processorsPerLoop = 2
 )
 
-// messageInterval bounds the CPU that a loop and the servers spend on its messages. See journal/read-latency.md.
-const messageInterval = 50 * time.Microsecond
+// getMessageInterval bounds the CPU time that a gateway and the servers spend on its messages. A shorter one lowers the
+// latency only where cores are idle. See journal/read-latency.md.
+func getMessageInterval(coreCount int) time.Duration {
+	const (
+		minInterval     = 50 * time.Microsecond
+		maxInterval     = 100 * time.Microsecond
+		intervalPerCore = 600 * time.Microsecond
+	)
+	return min(max(intervalPerCore/time.Duration(coreCount), minInterval), maxInterval)
+}
 
 // largeTimeSlice is the loop.Options.TimeSlice of large reads.
 const largeTimeSlice = 20 * time.Millisecond
@@ -68,9 +76,10 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 		return err
 	}
 	defer gate.close()
-	large := &driver{clock: clock, index: largeLoop, largeWork: new(largeWorkLock)}
+	processor := new(secondProcessor)
+	large := &driver{clock: clock, index: largeLoop, largeWork: &largeWorkLock{processor: processor}, processor: processor}
 	metrics := newMetrics(n.Metrics, documents)
-	loops := &loopPool{clock: clock, dialer: n.Dialer, overflow: large, metrics: metrics}
+	loops := &loopPool{clock: clock, dialer: n.Dialer, overflow: large, processor: processor, metrics: metrics}
 	loops.scaler.MaxCount = min(node.GetMaxProcessorCount()/processorsPerLoop, largeLoop)
 	configure(loops)
 	reads := &readService{
@@ -102,7 +111,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 		Config:              n.Config,
 		Cache:               documents,
 		History:             history,
-		MessageInterval:     messageInterval,
+		MessageInterval:     getMessageInterval(node.GetMaxProcessorCount()),
 		MaxExecutingReads:   limits.MaxExecutingLargeReads,
 		MaxWorkBytes:        math.MaxInt,
 		MinStalledReadBytes: limits.MaxReadWorkBytes,
@@ -113,7 +122,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 		OnStatus: func(status loop.Status) {
 			reads.metrics.recordStatus(largeLoop, status)
 			if status.ReadCount > 0 {
-				large.largeWork.announceWork()
+				processor.request()
 			}
 		},
 	}

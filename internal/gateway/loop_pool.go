@@ -17,15 +17,20 @@ import (
 // unusedLoopTimeout ends a loop that takes no reads, which closes its connections.
 const unusedLoopTimeout = 10 * time.Second
 
+// stepShare is the part of a saturated loop's time that its steps take. The goroutine that runs a step also decodes its
+// input and writes its output, and the loop mostly waits for it meanwhile.
+const stepShare = 0.65
+
 // loopPool runs as many main loops as the load needs. See journal/gateway-loops.md.
 //
 // Each loop has its own connections, confirmations and limits, and a read stays in the loop that took it. The first loop
 // always runs, and speaks for the gateway in its health check. A further one takes reads only while it is healthy itself.
 type loopPool struct {
-	clock    clock
-	dialer   *node.Dialer
-	overflow *driver
-	metrics  *metrics
+	clock     clock
+	dialer    *node.Dialer
+	overflow  *driver
+	processor *secondProcessor
+	metrics   *metrics
 	// selected has the drivers that take new reads. It is immutable, and never empty.
 	selected atomic.Pointer[[]*driver]
 	// options are those of the loops after the first.
@@ -62,6 +67,7 @@ type poolMember struct {
 
 // start runs the first loop with options, whose callbacks only that loop calls.
 func (p *loopPool) start(ctx context.Context, options loop.Options) error {
+	options.CountLoops = func() int { return len(*p.selected.Load()) }
 	p.options = options
 	p.options.OnPublication = func(uint64) {}
 	first := p.newMember(0, func() {})
@@ -77,7 +83,8 @@ func (p *loopPool) start(ctx context.Context, options loop.Options) error {
 }
 
 func (p *loopPool) newMember(index int, cancel context.CancelFunc) *poolMember {
-	return &poolMember{driver: &driver{clock: p.clock, index: index, overflow: p.overflow}, cancel: cancel, usedAt: p.clock.getTime()}
+	added := &driver{clock: p.clock, index: index, overflow: p.overflow, processor: p.processor}
+	return &poolMember{driver: added, cancel: cancel, usedAt: p.clock.getTime()}
 }
 
 // selectDriver returns the driver for the next reads of c.
@@ -102,8 +109,8 @@ func (p *loopPool) rescale(ctx context.Context) (readCount int) {
 	if p.getMinLoopCount != nil {
 		p.scaler.MinCount = p.getMinLoopCount()
 	}
-	p.scaler.ObservePeriod(busyTime, now-p.scaledAt)
-	p.processors.rescale(p.scaler.GetCount(), p.overflow.largeWork.hasNewWork.Swap(false), now-p.scaledAt)
+	p.scaler.ObservePeriod(time.Duration(float64(busyTime)/stepShare), now-p.scaledAt)
+	p.processors.rescale(p.scaler.GetCount(), p.processor.takeRequest(), now-p.scaledAt)
 	p.scaledAt = now
 	for index, member := range p.members {
 		if index < p.scaler.GetCount() || member.readCount > 0 {

@@ -13,16 +13,16 @@ type processorScaler struct {
 	processTime time.Duration
 }
 
-// rescale ends a period that took elapsed. Several loops, or one beside large work, get one more processor than
-// loopCount. A lone loop at a low load has a single one, on which no goroutine wakes another thread.
-func (s *processorScaler) rescale(loopCount int, hasLargeWork bool, elapsed time.Duration) {
+// rescale ends a period that took elapsed. With several loops, or with needsSecond, it leaves a processor beside
+// those of the loops. A lone loop at a low load has a single one, on which no goroutine wakes another thread.
+func (s *processorScaler) rescale(loopCount int, needsSecond bool, elapsed time.Duration) {
 	processTime := node.GetProcessTime()
 	// Reads wait for a processor well before all are busy.
 	const headroomDivisor = 4
 	busyTime := processTime - s.processTime
 	s.processTime = processTime
 	s.scaler.MinCount = loopCount
-	if loopCount > 1 || hasLargeWork {
+	if loopCount > 1 || needsSecond {
 		s.scaler.MinCount++
 	}
 	s.scaler.MaxCount = node.GetMaxProcessorCount()

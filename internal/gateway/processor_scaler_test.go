@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -20,4 +21,14 @@ func TestProcessorsFollowTheProcessTheLoopsAndLargeWork(t *testing.T) {
 	processors.processTime -= time.Hour
 	processors.rescale(1, false, time.Second)
 	require.Equal(t, max(node.GetMaxProcessorCount(), 2), processors.scaler.GetCount())
+}
+
+func TestLargeWorkRequestsASecondProcessorForOnePeriod(t *testing.T) {
+	processor := new(secondProcessor)
+	lock := &largeWorkLock{processor: processor}
+	lock.runWork(limits.MaxReadWorkBytes, func() {})
+	require.False(t, processor.takeRequest())
+	lock.runWork(limits.MaxReadWorkBytes+1, func() {})
+	require.True(t, processor.takeRequest())
+	require.False(t, processor.takeRequest())
 }

@@ -85,6 +85,8 @@ type Options struct {
 	MaxWorkBytes int
 	// MessageInterval is the mean time between two messages to servers under load. See journal/gateway-loop.md.
 	MessageInterval time.Duration
+	// CountLoops, unless it is nil, returns the number of loops that share the messages of one MessageInterval.
+	CountLoops func() int
 	// Deliver receives each finished read, and the Owner of its Client.
 	Deliver func(owner any, r *read.Read)
 	// OnLeader reports a change of the coordinator leader, by its member id.
@@ -284,6 +286,9 @@ func (l *Loop) runMaintenance() {
 	if l.maintainedAt-l.announcedAt > l.getUnhealthyDelay() {
 		l.tracker.ObserveSilence()
 	}
+	if l.options.CountLoops != nil {
+		l.pacer.messageInterval = l.options.MessageInterval * time.Duration(l.options.CountLoops())
+	}
 	l.pacer.endPeriod(l.router.GetQueueDelay())
 	hostPermits := l.options.MaxExecutingReads * max(l.router.CountFewestHosts()-baseHostCount, 0) / baseHostCount
 	l.permits.Limit = l.options.MaxExecutingReads + min(hostPermits+l.estimateReadsInTransit(), l.options.MaxReadsInTransit)
@@ -355,6 +360,9 @@ func (l *Loop) ApplyUpdate(update *genpinv1.PublicationUpdate) {
 		l.handlePublication(update.Publication)
 	}
 }
+
+// CountReads returns the number of reads that have been submitted and not delivered.
+func (l *Loop) CountReads() int { return len(l.tasks) }
 
 // Stop is the input that fails all reads, present and future, and closes the links.
 func (l *Loop) Stop() {

@@ -74,3 +74,12 @@ func TestBacklogInTheStreamsMakesLargerBatchesUntilItEnds(t *testing.T) {
 	s.advanceTime(time.Second)
 	require.Equal(t, messageInterval, s.loop.pacer.getInterval())
 }
+
+func TestLoopsShareTheMessageInterval(t *testing.T) {
+	s := newSimulation(t, topology{})
+	for _, loopCount := range []int{3, 1} {
+		s.loop.options.CountLoops = func() int { return loopCount }
+		s.advanceTime(2 * maintenancePeriod)
+		require.Equal(t, time.Duration(loopCount)*messageInterval, s.loop.pacer.getInterval())
+	}
+}
