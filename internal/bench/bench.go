@@ -195,7 +195,14 @@ func (r *run) startBackgroundTasks(ctx context.Context) (stop func()) {
 			}
 		})
 	}
-	repeat(func() { r.checker.Advance() })
+	tasks.Go(func() {
+		if r.options.Platform == nil {
+			prepareCheckerThread()
+		}
+		for wait.Sleep(ctx, checkInterval) == nil {
+			r.checker.Advance()
+		}
+	})
 	repeat(func() { r.mesh.SendUpdate(ctx, r.checker.ExportUpdate()) })
 	repeat(r.writer.measureVisibility)
 	// The watch ends with an error while no gateway serves. Reads report that, so it is only restarted.

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	shortTimeSlice = 100 * time.Microsecond
-	pacerNiceValue = -20
+	shortTimeSlice   = 100 * time.Microsecond
+	pacerNiceValue   = -20
+	longTimeSlice    = 50 * time.Millisecond
+	checkerNiceValue = 10
 )
 
 // shortenTimeSlices lets a thread of this process that wakes take a CPU from another of its threads at once, instead of
@@ -30,6 +32,13 @@ func preparePacerThread() {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, 1, 0, 0, 0)
 	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(shortTimeSlice)}, 0)
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, pacerNiceValue) // after a refusal, schedule_lag_p99_ms shows the delay
+}
+
+// prepareCheckerThread gives the calling goroutine a thread of its own, which ends with it, and from which any thread that
+// wakes takes the CPU. The checker runs for milliseconds at a time, which a server's thread would otherwise wait for.
+func prepareCheckerThread() {
+	runtime.LockOSThread()
+	_ = unix.SchedSetAttr(0, &unix.SchedAttr{Runtime: uint64(longTimeSlice), Nice: checkerNiceValue}, 0)
 }
 
 // UpdateThreads applies a setting that new threads inherit to every thread of this process.

@@ -5,3 +5,5 @@ package bench
 func shortenTimeSlices() {}
 
 func preparePacerThread() {}
+
+func prepareCheckerThread() {}
