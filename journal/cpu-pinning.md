@@ -19,12 +19,12 @@
 
 The steal time differs too much between the contended rows to rank them. Wrong guess: that the choice of CPUs does not matter. The kernel packs the load generator and other programs onto the lowest ones, where the first layout had put the gateways.
 
-**First choice: no pinning.** It is the best setting on a quiet machine, by about 0.6 ms at the median and 1.5 at p99, but it fixes each process's capacity. Real vectors need more than the four CPUs that a document host gets here, a restart
+**Choice: no pinning.** It is the best setting on a quiet machine, by about 0.6 ms at the median and 1.5 at p99, but it fixes each process's capacity. Real vectors need more than the four CPUs that a document host gets here, a restart
 loads on two, and a node cannot know what else runs on its machine. An operator who knows can set `CPUAffinity=` in the units.
 
 ## Preferred CPUs
 
-[read-latency.md](read-latency.md) then showed that nothing else comes near pinning: 1.3 and 4.4 ms against 2.0 and 5.9. So the objections were met instead.
+[read-latency.md](read-latency.md) then showed that nothing else comes near pinning: 1.3 and 4.4 ms against 2.0 and 5.9. So a version that meets the objections was built. **It was not merged.**
 
 | Objection | Answer |
 |---|---|
@@ -34,3 +34,6 @@ loads on two, and a node cannot know what else runs on its machine. An operator 
 
 Rejected: the threads' run-queue times as the signal, which takes a file for each thread. An idle node reads nothing and has no preference, so neither do most tests' clusters.
 A surge is still confined for up to 400 ms. With six nodes on six CPUs nothing is confined; there, a CPU for the gateway alone gave 10.8 ms at 48,000 reads/s against 13.7, and 10.1 against 6.7 at 40,000 (one run each).
+
+Its only runs were on a host that withheld 1.6 to 9 cores. There it had 5.7 and 256 ms, and 5.8 and 229, against 3.0 and 145, and 4.9 and 29, without it, and more steal time. Using more virtual CPUs may itself cause
+steal time, which is why this kernel packs. A quiet comparison is missing.

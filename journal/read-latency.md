@@ -25,9 +25,9 @@ The tracing itself lengthened the tail. A wake-up across idle CPUs takes 18 µs 
 | Variant | p50 ms | p99 ms | Server cores | Gateway cores | |
 |---|--:|--:|--:|--:|---|
 | 100 µs between messages, two processors | 2.2, 2.3 | 6.0, 6.9 | 8.5, 9.3 | 2.1, 2.2 | Before |
-| 40 µs | 1.9 | 5.5 | 9.1 | 2.5 | Kept, as 50 µs, which the rows below have |
+| 40 µs | 1.9 | 5.5 | 9.1 | 2.5 | Kept, as 50 µs from 12 cores on. The rows below have that |
 | 20 µs, and no wait for tokens to accumulate | 1.9 | 5.4 | 9.7 | 2.6 | No further gain |
-| Each process on its own CPUs | 1.3 | 4.4 | 8.8 | 2.5 | Kept, as [preferred CPUs](cpu-pinning.md) |
+| Each process on its own CPUs | 1.3 | 4.4 | 8.8 | 2.5 | Not kept; see [preferred CPUs](cpu-pinning.md) |
 | The generator's checker yields to any thread that wakes | 2.0 | 5.1 | 9.7 | 2.6 | Kept. It runs for 5 ms of every 20 |
 | The checker runs every 2 ms instead | 2.1 | 5.9 | 9.6 | 2.5 | No |
 | Long time slices for document hosts, or short ones for gateways, beside that checker | 1.9–2.0 | 5.0–5.1 | 9.4–9.9 | 2.6–2.7 | No gain |
@@ -46,5 +46,23 @@ tried it again at intervals was built and dropped:
 - CPU time does not show saturation on a busy machine. On `peer` at 48,000 reads/s the one thread ran for 80% and waited for a CPU for 18%, and the p99 was 94 ms against 14 with two.
 - A saturated single processor rarely reaches the poller, so responses wait for tens of milliseconds behind new requests.
 
-So a gateway has one processor only below 0.68 cores, and adds one at once for a large read. On `peer` at 15,000 reads/s that is 0.6 cores against 0.8.
+So a gateway has one processor only below 0.68 cores, and adds one at once for a large read, or for 64 reads in flight. Without the latter, a cold `peer` once had a p99 of 274 ms against 42. On `peer` at 15,000 reads/s that is 0.6 cores against 0.8.
 A poller of our own for each loop would have that gain at every load. It was not built, because neither the simulation nor the race detector could run it.
+
+## A saturated loop that looked 60% busy
+
+On `peer` the p99 passed 10 ms between 40,000 and 48,000 reads/s, with a core idle. The gateway used 1.0 cores, and a round trip to the feature host took 6 ms, so the loop was the limit. But a second loop never started:
+only steps count as its load, and they are 0.35 cores at 15,000 reads/s of `local`, 0.5 at 40,000 of `peer` and 0.6 to 0.7 at saturation. The rest of the same goroutine's time is decoding and writing. Steps now count as 65% of a loop's time.
+
+These runs were on another, slower host, and several were disturbed by steal time. `peer`, as p50 and p99 in ms:
+
+| Loops, and the interval of each | 15,000 reads/s | 40,000 | 48,000 | 54,000 |
+|---|---|---|---|---|
+| One, 50 µs | 1.1, 3.3 | 166, 223 (steal time) | Refusals | Refusals |
+| Two from 40,000 on, 50 µs | 1.1, 4.1 | 12, 67 | 93, 270 | 34, 124 |
+| Two, 100 µs, and more with a queueing delay | 1.3, 3.6 | 4.4, 20 | 18, 59 | 225, 500 |
+
+So a second loop adds capacity, and a short interval takes it away where no core is idle. The interval is therefore 100 µs up to six cores, and the loops share it. **That combination was not itself measured.**
+
+**Rooflines.** On six cores a read of `peer` takes 104 µs at saturation, 60 of them the search, which bounds the rate at 57,000. 3.5 times PostgreSQL's 15,500 is 54,000, which needs 94% utilization within 10 ms.
+On `local`, 109,000 reads/s took 19.3 server cores and 6.4 for the generator, so 150,000 need 35 of the 32 hardware threads. Both targets need a cheaper search.

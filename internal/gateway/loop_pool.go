@@ -24,7 +24,8 @@ const stepShare = 0.65
 // loopPool runs as many main loops as the load needs. See journal/gateway-loops.md.
 //
 // Each loop has its own connections, confirmations and limits, and a read stays in the loop that took it. The first loop
-// always runs, and speaks for the gateway in its health check. A further one takes reads only while it is healthy itself.
+// always runs, and speaks for the gateway in its health check. A further one takes reads from its first confirmation
+// on, except while it is impaired and the first is not. So an outage that affects them all costs no capacity.
 type loopPool struct {
 	clock     clock
 	dialer    *node.Dialer
@@ -59,8 +60,9 @@ type poolMember struct {
 	driver *driver
 	cancel context.CancelFunc
 
-	isHealthy bool
-	readCount int
+	hasConfirmed bool
+	isImpaired   bool
+	readCount    int
 	// usedAt is when the loop was last needed or had reads.
 	usedAt time.Duration
 }
@@ -71,11 +73,12 @@ func (p *loopPool) start(ctx context.Context, options loop.Options) error {
 	p.options = options
 	p.options.OnPublication = func(uint64) {}
 	first := p.newMember(0, func() {})
-	first.isHealthy = true
+	first.hasConfirmed = true
 	p.members = []*poolMember{first}
 	p.selected.Store(&[]*driver{first.driver})
 	reportStatus := options.OnStatus
 	options.OnStatus = func(status loop.Status) {
+		p.updateMember(func() { first.isImpaired = status.Impairment != "" })
 		status.ReadCount += p.rescale(ctx)
 		reportStatus(status)
 	}
@@ -129,7 +132,8 @@ func (p *loopPool) rescale(ctx context.Context) (readCount int) {
 func (p *loopPool) selectDriversLocked() {
 	drivers := make([]*driver, 0, len(p.members))
 	for _, member := range p.members[:min(p.scaler.GetCount(), len(p.members))] {
-		if member.isHealthy {
+		isWorseThanFirst := member.isImpaired && !p.members[0].isImpaired
+		if member.hasConfirmed && !isWorseThanFirst {
 			drivers = append(drivers, member.driver)
 		}
 	}
@@ -174,11 +178,16 @@ func (p *loopPool) startLoop(ctx context.Context, index int) error {
 	member := p.newMember(index, cancel)
 	options := p.options
 	options.StartTime = p.clock.getTime()
-	options.OnLeader = func(int) { p.updateMember(func() { member.isHealthy = true }) }
+	options.OnLeader = func(int) {
+		p.updateMember(func() {
+			member.hasConfirmed = true
+			member.isImpaired = false
+		})
+	}
 	options.OnStatus = func(status loop.Status) {
 		p.metrics.addCounts(status)
 		p.updateMember(func() {
-			member.isHealthy = status.Impairment == ""
+			member.isImpaired = status.Impairment != ""
 			member.readCount = status.ReadCount
 		})
 	}

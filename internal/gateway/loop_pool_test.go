@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -70,4 +71,24 @@ func TestPoolStartsLoopsUnderLoadAndEndsThemAfterwards(t *testing.T) {
 			return len(members) == 1
 		}, testTimeout, 10*time.Millisecond)
 	}
+}
+
+func TestLoopsKeepTheirReadsDuringAnOutageThatAffectsThemAll(t *testing.T) {
+	pool := &loopPool{metrics: &metrics{loops: prometheus.NewGauge(prometheus.GaugeOpts{})}}
+	pool.scaler.MinCount = 3
+	pool.selected.Store(new([]*driver))
+	for _, hasConfirmed := range []bool{true, true, false} {
+		pool.members = append(pool.members, &poolMember{driver: new(driver), hasConfirmed: hasConfirmed})
+	}
+	countSelected := func(isFirstImpaired, areOthersImpaired bool) int {
+		pool.updateMember(func() {
+			pool.members[0].isImpaired = isFirstImpaired
+			pool.members[1].isImpaired = areOthersImpaired
+			pool.members[2].isImpaired = areOthersImpaired
+		})
+		return len(*pool.selected.Load())
+	}
+	require.Equal(t, 2, countSelected(false, false))
+	require.Equal(t, 1, countSelected(false, true))
+	require.Equal(t, 2, countSelected(true, true))
 }
