@@ -133,3 +133,18 @@ such a member was not told. The test now waits until all three listen. Its asser
 |---|---|---|
 | `TestModelIsReplacedUnderLoad`: one vector was missing after the backfill | `BeginBackfill` returns before its generation is published. The test's first fetch read two or three generations earlier, in 4 of 6 runs. An edit between the two was then overwritten by the vector of the older text, which rightly did not count | It waits for the publication, and asserts the generation of each fetch. The manual now states the rule |
 | `TestResponseSizeIsBounded`: no answer in 40 s | It allocates 750 MB under the race detector, and needs 3.3 s of CPU, half of it in the kernel. The process was silent for most of the 40 s; that this was starvation is inferred, not shown. The package has passed every run on a quiet machine | The store tests' limit on a hang is 2 minutes. No assertion changed |
+
+## Review of the last section and of two changes of the Kafka tests, by a model that wrote none of them
+
+It read the changes, and did not run the tests.
+
+| Change | Verdict |
+|---|---|
+| `TestModelIsReplacedUnderLoad` | As strict, and it asserts more. The append and read that it waits for follow `BeginBackfill`, so each fetch has `begin_generation`. The old test broke the rule that a source is read after that call |
+| The store tests' limit of 2 minutes | No assertion changed, but this is a longer timeout after a failure whose cause was not shown. A stall of 40 s to 2 minutes in any store test now passes |
+| `25853f88`, the connector's clean stop | As strict for capture: the same commits are compared after the same kills. It also requires the file of offsets, so the restart is still one with saved offsets |
+| `d62e0e75`, the model of a snapshot | Stricter: commits now fall between the reads of its tables. Each table keeps a row that no transaction changes, so the model has no snapshot of an empty table, as before |
+
+## The record check's own calls
+
+`aabe6249` changes four waits of the recorder in `test/recordcheck`, after it had failed on a starved machine. [record-check.md](record-check.md) has the causes.
