@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -9,8 +10,14 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/storekit"
 )
+
+// indexedRowInterval separates the shared rows of a document shard that is copied while it is read. Every search scans the
+// rows that the index has not merged yet, and all replicas of a shard divide it at once. See journal/shard-split.md.
+const indexedRowInterval = 200 * time.Microsecond
 
 // IsKnownEmpty reports whether the backend has been loaded and has no generation. A shard that is loading, or that
 // refuses reads of its data, has an empty view too.
@@ -58,7 +65,11 @@ func (s *Shard) openCheckpoint(ctx context.Context, current *View) (io.ReadClose
 	input := &checkpointPipe{PipeReader: reader}
 	input.writing.Go(func() {
 		defer snapshot.Close()
-		writer.CloseWithError(checkpoint.Write(ctx, writer, s.Identity, snapshot, &checkpoint.Pacer{}))
+		var source storekit.Snapshot = snapshot
+		if s.Identity.Store == genpinv1.Store_STORE_DOCUMENT {
+			source = &indexPacedSnapshot{Snapshot: snapshot, ctx: ctx, shard: s}
+		}
+		writer.CloseWithError(checkpoint.Write(ctx, writer, s.Identity, source, &checkpoint.Pacer{}))
 	})
 	return input, nil
 }
@@ -72,4 +83,29 @@ type checkpointPipe struct {
 func (p *checkpointPipe) Close() error {
 	defer p.writing.Wait()
 	return p.PipeReader.Close()
+}
+
+// indexPacedSnapshot is a snapshot of a document shard that keeps indexedRowInterval while the shard gets queries.
+type indexPacedSnapshot struct {
+	storekit.Snapshot
+	ctx   context.Context
+	shard *Shard
+	// queryCount is that of shard at the previous chunk.
+	queryCount uint64
+}
+
+func (s *indexPacedSnapshot) AppendChunk(buffer []byte, targetBytes int) ([]byte, bool, error) {
+	extended, isLast, err := s.Snapshot.AppendChunk(buffer, targetBytes)
+	previousCount := s.queryCount
+	if s.queryCount = s.shard.queryCount.Load(); err != nil || s.queryCount == previousCount {
+		return extended, isLast, err
+	}
+	var delay time.Duration
+	err = storekit.VisitVersions(extended[len(buffer):], func(version storekit.Version) error {
+		if !storewire.IsOwnerKey(version.Key) {
+			delay += indexedRowInterval
+		}
+		return nil
+	})
+	return extended, isLast, cmp.Or(err, wait.Sleep(s.ctx, delay))
 }
