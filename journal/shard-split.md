@@ -45,6 +45,26 @@ hosts of a restored cluster learn of it. An ancestor's backups are deleted once 
 - **A trimmed shard looks as useless as an empty one,** but the outbox also answers so when the archive is slow. It is divided like any other.
 - **A repeated command** cannot tell a finished split from none. `--shard-count` makes it idempotent, and the call always has the count.
 
+## Measurements
+
+`genpin-bench run --profile local --faults split`, at 30,000 reads/s and 50,000 events/s but with 100,000 to 500,000 customers, on 32 cores that others kept at a load
+above 100. The normal p99 was three times that of a quiet machine, so the ratios are only indicative. No run had an error or a violation.
+
+| Split | Runs | p99 during it, ms | p99 before, ms | Time |
+|---|---|---|---|---|
+| Features, 2 shards | 1 | 22.8 | 21.5 | 10 s for 500,000 customers |
+| Graph, 12 shards | 1 | 24.3 | 21.5 | |
+| Documents, 2 shards, at half a core | 4 | 110, 41, 26, 36 | 21.5, 21, 21, 18 | 7 to 10 s for 100,000 |
+| The same, one replica after the other | 1 | 80 | 41 | |
+| The same at 8 MiB/s | 1 | 29 | 26 | |
+| **The same at 200 µs a row** | 1 | 78 | 19 | About 45 s |
+
+A half's rows join the host's shared vector index, where every search scans those that wait for a merge, and both replicas do that at once. In the two paced runs the median
+second had a p99 of about 22 ms, against 27 to 35 ms without pacing, so the pacing was kept. It counts rows and not bytes, because own documents are in no index.
+The 110 and the 78 come from one or two seconds at 140 to 210 ms. All three runs that lasted that long had them about 40 s after the load began, at different steps of the split. Their cause is unknown.
+
+Not measured: a quiet machine, 4 million customers, and the `disk` engine.
+
 ## Limits
 
 - A host receives the whole log of each initial shard of which it holds a part, and the outbox still does the work of the initial count.
