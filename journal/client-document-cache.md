@@ -36,3 +36,12 @@ With real vectors (30,000 documents, 5 s after a warm-up of 3) an answer had 4,8
 
 An independent tester (a model) compared 38,950 answers with those of a client without a cache, and found no difference. A cache of 100 KB
 or less, beside concurrent reads, repeats up to a third of them, and receives more than none would.
+
+## Real vectors, and no repeats
+
+`local-real` with 300,000 MiniLM vectors, whose texts exceed the cache, and 4,096 queries with noise, at 5,000 reads/s from a cold start. Successive steps of 30,000 reads had 7,534, 3,408, 3,065 and 2,971 bytes an answer,
+against about 23,000 without the cache, so 95% of the text is saved. 19 of the 120,000 reads were repeated. So few distinct queries flatter the cache.
+
+`BenchmarkDocumentCache`, three runs on a busy Zen 3, for 20 bodies of 1 KB and including the building of the response: 15 µs if all are held, and 35 to 47 µs and 21 KB of garbage if none ever repeats.
+
+One goroutine did that work and ran the callbacks for a whole stream. A message with 24 results or more is now divided among cores.

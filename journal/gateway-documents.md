@@ -44,3 +44,9 @@ copying 40 bodies that the search has prefetched. So a cold cache would fill mor
 between machines the bytes count, and they grow with the number of shards.
 
 The first attempt found a bug. With a budget below one segment, every body allocated 256 KiB and dropped it, and the gateway served 1,000 reads/s. Segments now shrink with the budget (e009ea9).
+
+## A cold cache
+
+Only the bodies of the last 128 generations came with their hits, so a cold gateway looked up 20 bodies after every search. Now all come with the hits while over an eighth of the hits that a loop receives are misses,
+which is about where the CPU times of the two ways are equal. Hits of every host count, so with eight hosts or more for a search it never applies. The p99 of a cold `peer` in its first 2 s at 25,000 reads/s, on a quiet Zen 3:
+106 ms without it, and 53 and 51 with it. A threshold of a thirtieth had 141 ms. All are single runs. A window of 1,000 generations instead of 128 did not change the p99 of `local`.

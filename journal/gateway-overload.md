@@ -63,3 +63,12 @@ The Python client had no throttle, and now has the same one.
   and bug-K112 shows that even 32 permits miss the test's bound. It needs priorities in the hosts.
 - K30 and K130. gRPC sends its own status for an oversized message before a handler runs, and no status can pass a partly written message. A trailer that is set in advance
   cannot be withdrawn, and would spoil every other status.
+
+## Small batches behind the gate
+
+With 2,000 clients the backlog is in the sockets, so the loop saw one read at a time and sent a message every 100 µs, for reads that had already waited 350 ms. The coordinators alone took
+0.18 of the 2 cores. The delay at the gate now lengthens the message interval, as the stores' queueing delay does, up to 2 ms. One pair of runs on 2 CPUs of a busy machine: goodput in the two halves
+went from 46% and 52% to 57% and 66%.
+
+**90% is out of reach on 2 cores.** The capacity is found with 2 clients, at about 75 µs a read beside the fixed costs. A client with 30 reads/s has nothing to batch, so each of its reads adds a receive, a send and a step, which
+the profile puts at 35 µs. That bounds goodput near 68%. Holding reads back in the client for a batch of three would add 100 ms to each.
