@@ -66,3 +66,9 @@ So a second loop adds capacity, and a short interval takes it away where no core
 
 **Rooflines.** On six cores a read of `peer` takes 104 µs at saturation, 60 of them the search, which bounds the rate at 57,000. 3.5 times PostgreSQL's 15,500 is 54,000, which needs 94% utilization within 10 ms.
 On `local`, 109,000 reads/s took 19.3 server cores and 6.4 for the generator, so 150,000 need 35 of the 32 hardware threads. Both targets need a cheaper search.
+
+## Interfaces
+
+One run of `BenchmarkInterfaces` with 64 callers and 6,000 reads each, on a busy Zen 3, in gateway µs a read: the Go client 120 (named features 197), unary gRPC 255 (290), HTTP 333 (382), and Python's asyncio 90,
+threads 183 and pinned threads 130. Threads thus cost 1.5 times the Go client, against 2.5 earlier on a Zen 5. Their cost was the wake-ups of a low rate, so the single processor is the likely cause, which was not isolated.
+The command line was not timed. HTTP is now the worst gap.
