@@ -240,3 +240,37 @@ Wrong guess: 12 ns a match, the time of its cache miss. The filters of the first
 | Non-temporal prefetches for the lists of rows; rounds of at most 128 blocks; batches of 20 candidates | No effect |
 
 A list is now runs of adjacent blocks, not a reference for each block. That was not measured by itself.
+
+### Results of the second design
+
+**Lone queries.** Three alternating rounds on the shared machine, at a load average of 50 to 90 and in the idle scheduling class. Only the peers' indexes that had been fastest before were built. The ratios compare medians.
+
+| Set | Target | genpin: recall; µs | faiss's best: µs | ScaNN: µs | × faiss (target 8) | × ScaNN |
+|---|--:|---|---|---|--:|--:|
+| `minilm` | 0.95 | 0.958; 175, 122, 121 | 608, 579, 584 | 718, 718, 699 | 4.8 | 5.9 |
+| | 0.99 | 0.992; 316, 271, 274 | 2,785, 2,908, 2,731 | 2,099, 2,077, 2,427 | 10.2 | 7.7 |
+| `mpnet` | 0.95 | 0.954; 160, 134, 142 | 663, 635, 759 | 796, 831, 1,053 | 4.7 | 5.9 |
+| | 0.99 | 0.991; 240, 233, 257 | 1,591, 1,709, 2,040 | 2,022, 1,861, 2,370 | 7.1 | 8.4 |
+
+We had expected 6 to 7 at 0.95 from the index alone, which took 79 µs on `minilm` in a calmer minute. The difference was not explained.
+
+**Ten million synthetic rows of 768 dimensions**, before the sketches, in a scratch harness of package `capped` alone: no record headers, visibility or hits, and inserts in place of updates. Four goroutines beside 1,000 inserts/s
+made 1,449, 1,462 and 1,535 searches a CPU second at a recall of 0.951, and 1,314 to 1,435 at 0.956. The 5th percentile was 0.80. `BenchmarkSyntheticScale` was not run again.
+
+**In the cluster: still missed.** One run of `local-real` with 4 million customers on a quiet Zen 3, in steps of 10 s at 30,000 reads/s. The scheduler's least pass and the prefetch hint were switched between the steps. No answer was wrong.
+
+| Least queries of a pass | Answered | Errors | p50; p99 ms | Cores; of the document hosts; stolen | Recall; 5th percentile |
+|---|--:|--:|---|---|---|
+| 2 | 29,056 | 10,475 | 459; infinite | 14.7; 9.2; 1.7 | 0.980; 0.90 |
+| 1 | 26,686 | 33,232 | 1,278; infinite | 13.5; 8.4; 1.5 | 0.967; 0.85 |
+| 4 | 29,897 | 1,845 | 754; 2,130 | 14.2; 8.4; 1.1 | 0.967; 0.85 |
+| 2, with non-temporal prefetches | 29,882 | 0 | 352; 721 | 14.3; 9.0; 0.05 | 0.968; 0.85 |
+| 2 | 29,828 | 0 | 274; 532 | 14.1; 8.9; 0.02 | 0.971; 0.85 |
+
+`local` took 10.6 and 9.0 cores in the same session. A read now costs the document hosts 300 µs instead of 490 to 560, and the calibration with sampled searches took 4.8 s and chose effort 30.
+
+**Reads still queue, beside 15 idle processors of the document hosts, and the cause is not found.** The scheduler's defect was real, but it was not the only limit, and we wrongly blamed the shared machine for the rest.
+The rate is about the same as when a search cost 1.7 times as much, which suggests a limit outside the search: a gateway's loop or its 512 permits, with a further round for bodies that are not cached, or the generator's receivers.
+Next: compare `genpin_gateway_read_duration_seconds` with the client's latency, and profile `gateway-0` and `generator`.
+
+Not measured again: `peer` (the run timed out, with no output), the hybrid and `assistant` reads, and the p99 during a training.

@@ -116,4 +116,5 @@ the division of a pass into parts, and a slow filtered search now delays one oth
 
 While every core is busy, a pass ends with a yield. The caller that it has woken is next on the same processor, and would otherwise send its response only when the queue is empty.
 
-Wrong guess: that the queue alone would end the overload on the shared machine. The runs there had a load average of 70 to 120, and a scheduler trace showed three runnable goroutines waiting for a CPU on average.
+Wrong guess: that this would end the queueing of `local-real`. It [did not](approximate-index.md#results-of-the-second-design), also on a quiet machine.
+A pass has at least three queries, as a part had. `local` was not compared with the old scheduler in alternating runs: with passes of two, its document hosts took 3.5 and 3.7 cores, against 3.1 to 3.3 in an earlier session.

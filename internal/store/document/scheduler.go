@@ -14,9 +14,10 @@ import (
 const (
 	// maxPassQueries bounds the queries of a pass, and so its memory and duration.
 	maxPassQueries = 128
-	// A pass has about passDuration of work, or an efficient batch if that is more. Each pass may cost a wake-up, and
-	// makes its own reads of the shared tables.
-	passDuration = 250 * time.Microsecond
+	// The queue is divided into passes of about passDuration of work, and of at least minPassQueries queries or an
+	// efficient batch. Each pass may cost a wake-up, and makes its own reads of the shared tables.
+	passDuration   = 250 * time.Microsecond
+	minPassQueries = 3
 	// maxQuickDuration is the longest search that may run on the goroutine that receives further requests. A longer
 	// one would make them queue.
 	maxQuickDuration = 150 * time.Microsecond
@@ -141,7 +142,7 @@ func (s *scheduler) countPassesLocked() int {
 		return 0
 	}
 	work := time.Duration(s.queuedCount) * s.queryDuration
-	count := min(int((work+passDuration/2)/passDuration), s.queuedCount/batchSize, s.coreCount)
+	count := min(int((work+passDuration/2)/passDuration), s.queuedCount/max(batchSize, minPassQueries), s.coreCount)
 	return max(count, (s.queuedCount+maxPassQueries-1)/maxPassQueries)
 }
 
