@@ -16,7 +16,7 @@ The controls were not run, and neither were the adapted scripts on the release t
 | `idle_cluster_never_refills_backups` | The automatic refill is withdrawn | As strict. It requires that the location stays empty, that status names the command, and the original result after that |
 | `cli_backfill_interrupt_finishes_backfill` | Its pipe has an end record | It did not require the refusal of a pipe without one. Now it does, and that the backfill stays open |
 | `lib/harness.py`, for `slow_reads_fill_window` and `read_burst_unbounded_memory` | It took every field of a `ContextResultBatch` for a result, and now skips the new `is_overloaded` | As strict: it still counts every result |
-| `k11_failed_fsync_replayed` | It also delays `pwrite64` if the log is open with `O_DIRECT`, because the write then fails and not the fsync | As strict. It finds the lost event in `a358601`, and passes in `1f8b8a7`. With direct I/O the node is still killed before it sees the failure, but no page remains to be replayed, so the retry is no duplicate. The first adaptation, by the author of direct I/O, always delayed `pwrite64`: on `1f8b8a7` its setup failed, so it could not have shown the bug. A tester (a model) found that and wrote the condition, which nobody else has checked |
+| `k11_failed_fsync_replayed` | It also delays `pwrite64` if the log is open with `O_DIRECT`, because the write then fails and not the fsync | As strict. It finds the lost event in `a358601`, and passes in `1f8b8a7`. With direct I/O the node is still killed before it sees the failure, but no page remains to be replayed, so the retry is no duplicate. The first adaptation, by the author of direct I/O, always delayed `pwrite64`: on `1f8b8a7` its setup failed, so it could not have shown the bug. A tester (a model) found that and wrote the condition. Another read it, and found it as strict |
 | `lost_snapshot_exits`, `delayed_open_fences_own_capture`, `search_path_function_runs_as_capture` | They passed unchanged, but would have passed without their trigger too | They now require it, and pass |
 
 Of the other scripts, nine were read for a missing trigger, and the rest were judged only by their last line of output.

@@ -1,9 +1,99 @@
 # Record checks
 
-`scripts/check-records` runs ten clusters of real processes under faults for three minutes: two with `test/audit`, and eight with `test/recordcheck`.
+`scripts/check-records` runs twelve clusters of real processes under faults for three minutes: two with `test/audit`, and ten with `test/recordcheck`.
 An independent tester (a model) wrote the second, because the audit has one history, no invalid items or dropped columns, and one source that writes all data.
 It rolls back every disk and the backup location, undoes refused rollbacks, and unmounts or loses the location. It derives ancestry from the times of those faults,
 and not from the cluster's lineage. Other work shared the machine, at a load average of 30 to 150 on 32 CPUs.
+
+## A record check of `48a03651`
+
+A third independent tester (a model) added the schedule `replacements`, in two further clusters. **Neither run found a wrong answer or a lost write, and both exited with 1.**
+The machine was overloaded, at a load average of up to 560 in the first run and 710 in the last: measurements ran above them. So each cluster did much less than in earlier checks,
+and recovery in time is not shown for this commit. Neither run was repeated. K940 did not recur.
+
+| Promise | How it is checked |
+|---|---|
+| A replacement makes a group exactly its chunks in one generation, and a cancelled one changes nothing | One client replaces a group continuously, beside a stream that writes it. Readers compare all of it with a model, through a split of its store |
+| An erasure deletes an entity, an open replacement skips it, and an earlier lease still reads it | That stream also erases the group's entities |
+| A named snapshot outlasts its lease, restarts and lost disks | Every check on reads with its token, until it is deleted after 80 s |
+
+Not covered: a replacement or snapshot through a rollback, a change of members or the loss of a site, exports, P12's files, limited tokens, capture, the `postgres` engine and upgrades.
+[Trials by hand](bugs/bug-k1060-load-and-token-limits.md) covered exports, that engine, restores, replay and an upgrade.
+
+| Run | Violations | Finding |
+|---|---|---|
+| First, `074faced`, seeds 501 to 512 | 33 reads before the first schema was published, and 4 clusters without a final scan | The recorder's errors. It took four documented outcomes for failures: `ExtendSchema` that returns after 2 s, `GENERATION_NOT_PUBLISHED` in the scan, an election during the last append, and `genpin member` before any node listens. `aabe6249` waits for each. Another model read that: the checker is unchanged, but the last append and the scan may now be retried for their 2 minutes, and the wait for the schema is not recorded |
+| | 1 probe of P10 failed after 5 s | The hosts of all three stores logged nothing for 3 s, their backups took 5 s instead of 0.3 s, and two groups elected. A stall of the machine's disk is inferred, not shown |
+| Last, `48a03651`, the same seeds | Audit seed 501: set 0 did not recover without `outbox-2`, so the contents of that audit were not checked | K25. The audit waits 8 s for a demotion. The other two elected their leaders only 4 s before one lost its disk, and had not demoted it. They served once it was back |
+| | Seed 505: no append for 60 s after a rollback, so it has no final scan | Every `OpenStream` missed the recorder's deadline of 1 s. Leaders were elected, reads were answered, and a generation took 2.5 s. Backups of the other clusters took up to 16 s in that minute. Overload is inferred, not shown |
+
+Each missed planted error is that of a final scan which did not take place.
+
+| Promise and check | First: checks | Violations | Last: checks | Violations |
+|---|--:|--:|--:|--:|
+| P1 refused disks, and a cold start without the marked location, acknowledge nothing | 5012 | 0 | 1996 | 0 |
+| P1 the final scan has each acknowledged write that no undetectable rollback has discarded | 5654 | 0 | 16096 | 0 |
+| P2 a response equals the model at its generation, also in a discarded branch | 66865 | 0 | 81116 | 0 |
+| P3 a default read contains every earlier publication that is not discarded | 58096 | 0 | 64247 | 0 |
+| P3 a discarded token gets no answer from another branch | 5225 | 0 | 4839 | 0 |
+| P3 a read contains the generation of each session token | 25396 | 0 | 46287 | 0 |
+| P4 a store error names a store that the read uses | 2695 | 0 | 2069 | 0 |
+| P4 staleness is within max_staleness | 9347 | 0 | 9235 | 0 |
+| P5 a lease gets its generation, and does not expire early | 54518 | 0 | 39787 | 0 |
+| P6 a transaction has one generation in a branch | 9846 | 0 | 23736 | 0 |
+| P7 a write contains every write that was acknowledged before it and is not discarded | 9737 | 0 | 23665 | 0 |
+| P8 a search repeats at its generation: on any gateway and replica, with or without the cache | 18644 | 0 | 10137 | 0 |
+| P8 an exact search, and that of one keyword, gives the top k | 3482 | 0 | 1853 | 0 |
+| P8 k matches give k hits, in order, each with the body and score of that generation | 12341 | 0 | 6723 | 0 |
+| P8 the mean recall of a run reaches the schema's | 5 | 0 | 5 | 0 |
+| P9 SOURCE_LAGGING names a stream whose data the read uses | 19771 | 0 | 7548 | 0 |
+| P9 a default read gets SOURCE_LAGGING only if the source is at least half its bound behind (timing) | 13255 | 0 | 4877 | 0 |
+| P9 no answer pairs a write with a source that is older than the bound | 20371 | 0 | 25956 | 0 |
+| P9 staleness covers each source whose data the read uses | 17273 | 0 | 22806 | 0 |
+| audit: P1 | 19277 | 0 | 10265 | 0 |
+| audit: P10 | 7909 | 1 | 13215 | 0 |
+| audit: P2 | 108957 | 0 | 72182 | 0 |
+| audit: P3 | 86571 | 0 | 67923 | 0 |
+| audit: P4 | 7926 | 0 | 6436 | 0 |
+| audit: P5 | 14176 | 0 | 4800 | 0 |
+| audit: P6 | 19955 | 0 | 16742 | 0 |
+| audit: P7 | 19105 | 0 | 10214 | 0 |
+| audit: P8 | 43782 | 0 | 30877 | 0 |
+| audit: P9 | 7574 | 0 | 2475 | 0 |
+| audit: backfill retries | 125 | 0 | 112 | 0 |
+| audit: backfills | 960 | 0 | 488 | 0 |
+| audit: errors | 71840 | 0 | 38746 | 0 |
+| audit: initial load | 85508 | 0 | 85764 | 0 |
+| audit: keys and entities | 30105 | 0 | 21632 | 0 |
+| audit: named vectors | 4247 | 0 | 3187 | 0 |
+| audit: own documents | 4857 | 0 | 3783 | 0 |
+| audit: pages | 1411 | 0 | 189 | 0 |
+| audit: predicates | 17642 | 0 | 12829 | 0 |
+| audit: recovery | 2 | 0 | 2 | 2 |
+| audit: restore | 14045 | 0 | 8513 | 0 |
+| audit: staged transactions | 1756 | 0 | 1462 | 0 |
+| audit: staleness | 97281 | 0 | 72754 | 0 |
+| audit: streams | 319 | 0 | 201 | 0 |
+| audit: walk filters | 17421 | 0 | 12354 | 0 |
+| errors: the reason is documented for the situation | 102050 | 0 | 94377 | 0 |
+| invalid items: INVALID_ITEM names a current mark that the read needs | 5483 | 0 | 6518 | 0 |
+| invalid items: no read that needs a mark is answered | 66865 | 0 | 81116 | 0 |
+| named snapshots: a snapshot is readable after its lease has expired, until it is deleted | 3481 | 0 | 1739 | 0 |
+| planted: a corrupted record is rejected | 159 | 2 | 159 | 1 |
+| recovery: no process ends by itself, and service resumes after each episode | 10 | 4 | 10 | 1 |
+| replacement and erasure: a group is its last finished replacement, with the erasures and later writes | 16934 | 0 | 7765 | 0 |
+| schema: a read is refused only for such a group | 2609 | 33 | 4085 | 0 |
+| schema: no read that names a group outside its generation's schema is answered | 66865 | 0 | 81116 | 0 |
+| (acknowledged writes in discarded branches) | 619 |  | 1225 |  |
+| (approximate searches that differ from the exact top k) | 3982 |  | 1663 |  |
+| (approximate searches) | 6803 |  | 3775 |  |
+| (audit: faults) | 385 |  | 246 |  |
+| (cancelled replacements) | 15 |  | 20 |  |
+| (epochs) | 65 |  | 48 |  |
+| (erasures) | 109 |  | 141 |  |
+| (finished replacements) | 28 |  | 45 |  |
+| (rows that were erased during their replacement) | 28 |  | 35 |  |
+| (recorded faults) | 659 |  | 456 |  |
 
 ## A record check of `e75a0d9d`
 
