@@ -3,6 +3,11 @@
 By an independent tester (a model), who wrote none of the fixes that the scripts are about. [adapted-reproductions.patch](adapted-reproductions.patch) is the
 difference from the scripts of `1f8b8a7`. The two earlier adaptations are in this file's history.
 
+**On `074faced`, 149 scripts pass, 3 do not, and 8 had not finished when the run was stopped**, as checked by a third tester (a model). One failure is K25.
+`earlier_outbox_disk_overwrites_majority` failed and `earlier_outbox_disk_corrupts_running_majority` ended in its setup: both timed out waiting for service, at a load average above 400.
+In the first a node was still opening its log. Each passed one further run, made to find the cause, at a lower load. The controls were not run.
+Without a result: `slow_s3_backup_never_completes`, `pipelined_chunks_fail_on_outbox_failover`, `postgres_failover_resurrects_deleted_rows`, `postgres_silent_connection_stops_publication`, `postgres_statement_timeout_blocks_restore`, `postgres_switchover_keeps_old_connection`, `search_results_exhaust_replica_memory`, `stalled_replica_stays_backup_writer`.
+
 **On `b75665bc`, 159 of 160 scripts pass**, as checked by a second tester (a model). The failure is K25. Three of the 159 had ended with an error of their setup, and passed
 in a second run: one had lost files of the Go build cache, and two needed the change of `lib/harness.py` below. The controls were not run.
 
