@@ -27,6 +27,8 @@ The command now adds them once the hosts have their shards. Until then their cli
 | First | 94,743 | 3.98 | 29.8 s | Failed reads |
 | **Last** | 0 | 1.52 | 16.2 s | 209 ms |
 
+Both runs also had [another cause](#a-host-with-some-of-its-shards-splits-every-search-open), for different times, so the table overstates the gain.
+
 A rebuild at the old addresses has no such order, because clients still list those gateways. Start them last.
 
 ## What still delays the other sites
@@ -39,6 +41,16 @@ A rebuild at the old addresses has no such order, because clients still list tho
 
 The gateway takes no part in a transfer, and was affected as much. So the threads were descheduled: the seven new processes take 3 to 4 cores of the same machine. Wrong guesses were that the senders' encoding holds the hosts' processors, and that
 probes of the new hosts slow the gateway's pacer. The effect on machines of their own is unmeasured.
+
+## A host with some of its shards splits every search (open)
+
+That explained the plateau, but not the overload, and the run without errors was luck. A later run with the gateways last had 337,540 `OVERLOADED`, from second 33 to 51. The new document host restored its two shards at 32.8 and 51.4 s.
+In exactly that time the two surviving document hosts used 10.3 cores instead of 6.5, while they answered fewer reads. Three earlier runs have the same rise at the first restore, for 1 to 4 s.
+
+By reading the code: a gateway groups the shards that have equal routes, and sends one query for each group. While the new host has one shard, the two shards' routes differ, so every search becomes two on the local host,
+which no longer share their work. That is not confirmed by an experiment. Moving one of a host's shards should have the same effect. The slower the transfer, the longer it lasts, and an overloaded sender slows it further.
+
+Not built: group shards by their routes at the gateway's own site, and keep of the other sites only the hosts that have the whole group. Or list a new host's shards only once it has them all.
 
 ## Pacing
 
