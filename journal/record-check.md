@@ -5,11 +5,77 @@ An independent tester (a model) wrote the second, because the audit has one hist
 It rolls back every disk and the backup location, undoes refused rollbacks, and unmounts or loses the location. It derives ancestry from the times of those faults,
 and not from the cluster's lineage. Other work shared the machine, at a load average of 30 to 150 on 32 CPUs.
 
+## A record check of `1afedfab`
+
+The next section's two runs were starved, so seeds 501 to 512 ran once more, with no measurement above them, at a load average of about 120. Every cluster recovered.
+**It exited with 1, for two errors of the checker.** It was not repeated.
+
+| Seed | Report | What the record shows | Change |
+|---|---|---|---|
+| 504 | 24 reads of a group outside the schema were answered | `ExtendSchema` was sent at 190.00 s, while appends were acknowledged until 190.21 s, and its connection was reset. The repetition met old disks and was refused. With the right disks back, default reads had the group and earlier leases did not. The run ended before another response listed it, so the model never learned of it | The recorder reads the schema at its end. This record cannot be checked again, because it lacks that response |
+| 506 | One `INVALID_ITEM` for a mark that the read did not need | The node was marked in generation 11, the edge to it was added in 20, and the mark was replaced in 21. The read began when 15 was published, and ended among answers of 17 and 20. The checker tried only 15 | It also tries the later generations whose transactions preceded the response. The same record then passes, and its planted errors are still found |
+
+| Promise and check | Checks | Violations |
+|---|--:|--:|
+| P1 refused disks, and a cold start without the marked location, acknowledge nothing | 5952 | 0 |
+| P1 the final scan has each acknowledged write that no undetectable rollback has discarded | 73785 | 0 |
+| P2 a response equals the model at its generation, also in a discarded branch | 399345 | 0 |
+| P3 a default read contains every earlier publication that is not discarded | 306167 | 0 |
+| P3 a discarded token gets no answer from another branch | 26228 | 0 |
+| P3 a read contains the generation of each session token | 235673 | 0 |
+| P4 a store error names a store that the read uses | 4224 | 0 |
+| P4 staleness is within max_staleness | 50459 | 0 |
+| P5 a lease gets its generation, and does not expire early | 151005 | 0 |
+| P6 a transaction has one generation in a branch | 104440 | 0 |
+| P7 a write contains every write that was acknowledged before it and is not discarded | 104240 | 0 |
+| P8 a search repeats at its generation: on any gateway and replica, with or without the cache | 36427 | 0 |
+| P8 an exact search, and that of one keyword, gives the top k | 6875 | 0 |
+| P8 k matches give k hits, in order, each with the body and score of that generation | 24823 | 0 |
+| P8 the mean recall of a run reaches the schema's | 5 | 0 |
+| P9 SOURCE_LAGGING names a stream whose data the read uses | 14390 | 0 |
+| P9 a default read gets SOURCE_LAGGING only if the source is at least half its bound behind (timing) | 9898 | 0 |
+| P9 no answer pairs a write with a source that is older than the bound | 146901 | 0 |
+| P9 staleness covers each source whose data the read uses | 130570 | 0 |
+| audit: P1 | 52209 | 0 |
+| audit: P10 | 24660 | 0 |
+| audit: P2 | 195488 | 0 |
+| audit: P3 | 159657 | 0 |
+| audit: P4 | 14918 | 0 |
+| audit: P5 | 30170 | 0 |
+| audit: P6 | 53407 | 0 |
+| audit: P7 | 50903 | 0 |
+| audit: P8 | 102291 | 0 |
+| audit: P9 | 30815 | 0 |
+| audit: backfill retries | 780 | 0 |
+| audit: backfills | 4929 | 0 |
+| audit: errors | 62019 | 0 |
+| audit: initial load | 121935 | 0 |
+| audit: keys and entities | 71950 | 0 |
+| audit: named vectors | 10173 | 0 |
+| audit: own documents | 12282 | 0 |
+| audit: pages | 6961 | 0 |
+| audit: predicates | 42234 | 0 |
+| audit: recovery | 2 | 0 |
+| audit: restore | 16670 | 0 |
+| audit: staged transactions | 2743 | 0 |
+| audit: staleness | 179910 | 0 |
+| audit: streams | 1505 | 0 |
+| audit: walk filters | 41500 | 0 |
+| errors: the reason is documented for the situation | 194052 | 0 |
+| invalid items: INVALID_ITEM names a current mark that the read needs | 34068 | 1 |
+| invalid items: no read that needs a mark is answered | 399345 | 0 |
+| named snapshots: a snapshot is readable after its lease has expired, until it is deleted | 4721 | 0 |
+| planted: a corrupted record is rejected | 159 | 0 |
+| recovery: no process ends by itself, and service resumes after each episode | 10 | 0 |
+| replacement and erasure: a group is its last finished replacement, with the erasures and later writes | 33834 | 0 |
+| schema: a read is refused only for such a group | 29390 | 0 |
+| schema: no read that names a group outside its generation's schema is answered | 399345 | 24 |
+
 ## A record check of `48a03651`
 
 A third independent tester (a model) added the schedule `replacements`, in two further clusters. **Neither run found a wrong answer or a lost write, and both exited with 1.**
 The machine was overloaded, at a load average of up to 560 in the first run and 710 in the last: measurements ran above them. So each cluster did much less than in earlier checks,
-and recovery in time is not shown for this commit. Neither run was repeated. K940 did not recur.
+and recovery in time is not shown for this commit. K940 did not recur.
 
 | Promise | How it is checked |
 |---|---|

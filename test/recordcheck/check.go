@@ -466,7 +466,21 @@ func (c *checker) checkInvalidItem(r read) {
 		isCurrent = isCurrent && isNeededAt(lease.generation)
 	} else if isCurrent && r.isDefault() {
 		published := c.findLatest(c.publications, r.Sent, r.Received)
-		isCurrent = !c.containsAny(published, marking.generations) || isNeededAt(published)
+		isCurrent = !c.containsAny(published, marking.generations) || isNeededAt(published) ||
+			slices.ContainsFunc(c.listLaterGenerations(published, r.Received), isNeededAt)
 	}
 	c.require(checkMarkError, isCurrent, "%v with %v", r, r.Error.Metadata)
+}
+
+// listLaterGenerations returns the descendants of ancestor that have a transaction which was built before end.
+// One of them can add the edge that leads a read to an earlier mark.
+func (c *checker) listLaterGenerations(ancestor uint64, end time.Duration) (generations []uint64) {
+	for _, t := range c.transactions {
+		for generation := range t.generations {
+			if parseStampTime(t.stamp) < end && c.contains(generation, ancestor) {
+				generations = append(generations, generation)
+			}
+		}
+	}
+	return generations
 }

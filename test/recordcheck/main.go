@@ -145,5 +145,5 @@ func runWorkload(ctx context.Context, o options, nodes *supervisor.Supervisor, f
 	if err != nil {
 		return err
 	}
-	return clients.scanMarkers(ctx)
+	return errors.Join(clients.scanMarkers(ctx), clients.recordSchema(ctx))
 }

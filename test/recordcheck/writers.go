@@ -58,6 +58,18 @@ func (c *clients) createSchema(ctx context.Context) error {
 	return c.waitForSchema(ctx, &genpinv1.DocumentQuery{Vector: queryVector})
 }
 
+// recordSchema makes an extension that changes nothing. Its response tells the model the generation of each earlier
+// change whose own response was lost.
+func (c *clients) recordSchema(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	schema := &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{{Name: baseGroup, Columns: buildColumns("stamp")}}}
+	if !c.repeatCall(ctx, history.ExtendSchema, schema, &genpinv1.Schema{}) {
+		return errors.New("the final schema was not read")
+	}
+	return nil
+}
+
 // waitForSchema waits until every gateway accepts query, because ExtendSchema waits only 2 s for its publication.
 func (c *clients) waitForSchema(ctx context.Context, query *genpinv1.DocumentQuery) error {
 	return wait.Poll(ctx, retryDelay, recoveryTimeout, func() error {
