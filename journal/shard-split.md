@@ -47,7 +47,20 @@ hosts of a restored cluster learn of it. An ancestor's backups are deleted once 
 
 ## Measurements
 
-`genpin-bench run --profile local --faults split`, at 30,000 reads/s and 50,000 events/s but with 100,000 to 500,000 customers, on 32 cores that others kept at a load
+One run of `genpin-bench run --profile local --faults split` at `dd4d95b6`, with 4 million customers on a 32-core machine that ran nothing else. It took 279 s, and had no error and no violation.
+
+| Period | Read p99, ms | p99.9, ms | Visibility p99, ms | Within 1.5 times normal |
+|---|---|---|---|---|
+| Before | 9.2 | 15.1 | 35 | |
+| Features, 2 to 4 shards | 16.6 | 100 | 60 | **Missed** |
+| Graph, 12 to 24 | 590 | 942 | 135 | **Missed** |
+| Documents, 2 to 4 | 7.2 | 11.9 | 35 | Met |
+| Afterwards | 6.4 | 9.5 | 38 | |
+
+Most seconds had a p99 of 6 to 16 ms, and the misses come from a few bursts, the longest of 12 s. The run had 1.5 cores of steal time on average, and the next job on that machine almost none, so the
+bursts may be the machine's. That is not shown. The other suspects are the halves' first backups, which follow their split at once, and freeing the divided shard's memory. Next: repeat it with steal time for each second.
+
+The earlier runs were at 30,000 reads/s and 50,000 events/s but with 100,000 to 500,000 customers, on 32 cores that others kept at a load
 above 100. The normal p99 was three times that of a quiet machine, so the ratios are only indicative. No run had an error or a violation.
 
 | Split | Runs | p99 during it, ms | p99 before, ms | Time |
@@ -63,7 +76,7 @@ A half's rows join the host's shared vector index, where every search scans thos
 second had a p99 of about 22 ms, against 27 to 35 ms without pacing, so the pacing was kept. It counts rows and not bytes, because own documents are in no index.
 The 110 and the 78 come from one or two seconds at 140 to 210 ms. All three runs that lasted that long had them about 40 s after the load began, at different steps of the split. Their cause is unknown.
 
-Not measured: a quiet machine, 4 million customers, and the `disk` engine.
+Not measured: the `disk` engine.
 
 ## Limits
 
