@@ -8,12 +8,13 @@ and not from the cluster's lineage. Other work shared the machine, at a load ave
 ## A record check of `1afedfab`
 
 The next section's two runs were starved, so seeds 501 to 512 ran once more, with no measurement above them, at a load average of about 120. Every cluster recovered.
-**It exited with 1, for two errors of the checker.** It was not repeated.
+**It exited with 1, for two reports that we take for errors of the checker.** It was not repeated. Two other models read the changes. Both found the second explanation right,
+and the first consistent but unproven. One found that the new clause admitted discarded branches, which is corrected. No planted error reaches that clause.
 
 | Seed | Report | What the record shows | Change |
 |---|---|---|---|
 | 504 | 24 reads of a group outside the schema were answered | `ExtendSchema` was sent at 190.00 s, while appends were acknowledged until 190.21 s, and its connection was reset. The repetition met old disks and was refused. With the right disks back, default reads had the group and earlier leases did not. The run ended before another response listed it, so the model never learned of it | The recorder reads the schema at its end. This record cannot be checked again, because it lacks that response |
-| 506 | One `INVALID_ITEM` for a mark that the read did not need | The node was marked in generation 11, the edge to it was added in 20, and the mark was replaced in 21. The read began when 15 was published, and ended among answers of 17 and 20. The checker tried only 15 | It also tries the later generations whose transactions preceded the response. The same record then passes, and its planted errors are still found |
+| 506 | One `INVALID_ITEM` for a mark that the read did not need | The node was marked in generation 11, the edge to it was added in 20, and the mark was replaced in 21. The read's session token required 20. The checker tried only 11, the newest that a client had seen | It also tries the later generations whose transactions preceded the response. The same record then passes, and its planted errors are still found |
 
 | Promise and check | Checks | Violations |
 |---|--:|--:|

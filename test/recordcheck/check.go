@@ -467,17 +467,18 @@ func (c *checker) checkInvalidItem(r read) {
 	} else if isCurrent && r.isDefault() {
 		published := c.findLatest(c.publications, r.Sent, r.Received)
 		isCurrent = !c.containsAny(published, marking.generations) || isNeededAt(published) ||
-			slices.ContainsFunc(c.listLaterGenerations(published, r.Received), isNeededAt)
+			slices.ContainsFunc(c.listLaterGenerations(published, r), isNeededAt)
 	}
 	c.require(checkMarkError, isCurrent, "%v with %v", r, r.Error.Metadata)
 }
 
-// listLaterGenerations returns the descendants of ancestor that have a transaction which was built before end.
-// One of them can add the edge that leads a read to an earlier mark.
-func (c *checker) listLaterGenerations(ancestor uint64, end time.Duration) (generations []uint64) {
+// listLaterGenerations returns the descendants of ancestor that r may have used, and that have a transaction.
+// One of them can add the edge that leads r to an earlier mark.
+func (c *checker) listLaterGenerations(ancestor uint64, r read) (generations []uint64) {
 	for _, t := range c.transactions {
 		for generation := range t.generations {
-			if parseStampTime(t.stamp) < end && c.contains(generation, ancestor) {
+			isReadable := parseStampTime(t.stamp) < r.Received && !c.isDiscardedAt(generation, r.Sent)
+			if isReadable && c.contains(generation, ancestor) {
 				generations = append(generations, generation)
 			}
 		}
