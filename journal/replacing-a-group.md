@@ -40,3 +40,17 @@ Documents are not hidden: every search would have to skip them, and they would c
 | A Delta table's directory has the files of deleted rows | Refused |
 
 `internal/tablefile/testdata/write_files.py` wrote the fixtures with pandas 3.1, DuckDB 2.0 and Spark 4.3. The spreadsheet cases were typed from the formats' descriptions, not saved by one.
+
+## On a quiet machine
+
+One run of `scripts/measure_data_flow.py` at `dd4d95b6`, with a million customers at the peak and 450,000 backfill events/s. It had no error and no violation.
+
+| Phase | Seconds | MiB | p99 of the median second, ms | Of the worst | Slowest visibility, ms |
+|---|--:|--:|--:|--:|--:|
+| Before | 20 | | 4.8 | 11.6 | 48 |
+| Export | 12.0 | 1,234 | 7.6 | 260 | 46 |
+| Load of 40 million scores | 103.7 | 230 | 7.0 | 12.2 | 55 |
+| After | 68 | | 5.3 | 13.4 | 134 |
+
+The default rate stays at 200,000. It was chosen so that a backfill of edges keeps the read p99 within twice normal ([pacing](backfill-pacing.md)), and that case was not measured at a higher rate.
+A limit in bytes might serve both. The export's worst second was not profiled.
