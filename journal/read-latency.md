@@ -72,3 +72,16 @@ On `local`, 109,000 reads/s took 19.3 server cores and 6.4 for the generator, so
 One run of `BenchmarkInterfaces` with 64 callers and 6,000 reads each, on a busy Zen 3, in gateway µs a read: the Go client 120 (named features 197), unary gRPC 255 (290), HTTP 333 (382), and Python's asyncio 90,
 threads 183 and pinned threads 130. Threads thus cost 1.5 times the Go client, against 2.5 earlier on a Zen 5. Their cost was the wake-ups of a low rate, so the single processor is the likely cause, which was not isolated.
 The command line was not timed. HTTP is now the worst gap.
+
+## `local` at `6d56da25`
+
+Runs of 15 s with 4 million customers on a quiet machine, in this order. None had an error or a violation.
+
+| Commit | p50, ms | p99 | Visibility p99 | Cores | Of those: documents, gateway | Steal |
+|---|--:|--:|--:|--:|---|--:|
+| `1f8b8a7` | 2.3 | 10.6 | 36 | 11.6 | 3.7, 3.6 | 0.1 |
+| `6d56da25` | 1.9 | 5.8 | 47 | 10.9 | 3.9, 2.7 | 0.3 |
+| `6d56da25` | 2.1 | 5.8 | 33 | 9.3 | 3.5, 2.3 | 0.0 |
+| `6d56da25` | 2.1 | 7.3 | 37 | 9.3 | 3.6, 2.2 | 0.2 |
+
+The release ran only once; an earlier run of it had a p99 of 6.2 ms. Document hosts took 3.1 to 3.3 cores before the one search queue, on another day.
