@@ -85,3 +85,22 @@ Runs of 15 s with 4 million customers on a quiet machine, in this order. None ha
 | `6d56da25` | 2.1 | 7.3 | 37 | 9.3 | 3.6, 2.2 | 0.2 |
 
 The release ran only once; an earlier run of it had a p99 of 6.2 ms. Document hosts took 3.1 to 3.3 cores before the one search queue, on another day.
+
+## `peer` at `2b1060d3`
+
+Read p99 in ms in steps of 5 s on six cores. The first three runs alternated with PostgreSQL, which served 15,719, 12,360 and 12,291 reads/s, and had up to 2.8 cores of steal time.
+The others alternated with `e478e9ab` on another machine, without steal time. No run had a violation.
+
+| Commit | 15,000 | 32,000 | 36,000 | 40,000 | 44,000 |
+|---|--:|--:|--:|--:|--:|
+| `2b1060d3` | 6.9 | | 7.3 | 287 | 266 |
+| `2b1060d3` | 130 | | refusals | refusals | refusals |
+| `2b1060d3` | 4.2 | | 50 | 152 | refusals |
+| `e478e9ab` | 4.4 | 13.7 | 36 | 56 | 106 |
+| `2b1060d3` | 4.5 | 10.5 | 21 | 28 | 65 |
+| `e478e9ab` | 4.2 | 9.5 | 18 | 18 | 43 |
+| `2b1060d3` | 2.8 | 7.0 | 5.3 | 16 | 22 |
+| `e478e9ab` | 3.5 | 6.2 | 6.9 | 7.5 | 9.7 |
+| `2b1060d3` | 3.0 | 4.7 | 26 | 11 | 28 |
+
+The runs of one commit differ more than the commits do, so the earlier 2.6 times was a good run. Document hosts take half of the CPU.
