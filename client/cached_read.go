@@ -29,8 +29,9 @@ type encodedDocument struct {
 	// ranking has the other fields except cache_action, which is the last.
 	ranking []byte
 	action  genpinv1.CacheAction
-	// key is that of the body in the cache.
-	key uint64
+	// key is that of the body in the cache, and cached is the cache's own copy, or nil.
+	key    uint64
+	cached *cachedBody
 }
 
 // responseExpander restores the bodies that a gateway has omitted from a response.
@@ -44,7 +45,6 @@ var responseExpanderPool = sync.Pool{New: func() any { return &responseExpander{
 // expandResponse returns response as it is without a cache, or false if cache lacks a body. The result is valid until release.
 func (e *responseExpander) expandResponse(cache *DocumentCache, response []byte) ([]byte, bool) {
 	var historyID uint64
-	var hasStoredBody bool
 	// rest is the part of response after the last document.
 	rest := response
 	fields := wire.Reader{Rest: response}
@@ -54,7 +54,6 @@ func (e *responseExpander) expandResponse(cache *DocumentCache, response []byte)
 			document := splitDocument(fields.Bytes)
 			document.precedingFields = rest[:len(rest)-len(unread)]
 			rest = fields.Rest
-			hasStoredBody = hasStoredBody || document.action == genpinv1.CacheAction_CACHE_ACTION_STORE
 			e.documents = append(e.documents, document)
 		case fieldnumber.GetContextResponseCacheHistoryID:
 			historyID = fields.Integer
@@ -64,11 +63,7 @@ func (e *responseExpander) expandResponse(cache *DocumentCache, response []byte)
 	if historyID == 0 {
 		return response, true
 	}
-	isComplete := cache.loadBodies(historyID, e.documents)
-	if hasStoredBody {
-		cache.storeBodies(historyID, e.documents)
-	}
-	if !isComplete {
+	if !cache.exchangeBodies(historyID, e.documents) {
 		return nil, false
 	}
 	for _, document := range e.documents {
@@ -120,6 +115,7 @@ func (c *Client) useDocumentCache(read *pendingRead, request *genpinv1.GetContex
 	read.encodedRequest = wire.AppendBytes(read.encodedRequest, fieldnumber.GetContextRequestDocumentCache, *cache.encodedState.Load())
 	cached := &cachedRead{
 		client: c, first: read, encodedRequest: read.encodedRequest, deadline: time.Now().Add(read.timeout), callback: read.callback,
+		startAddedBytes: cache.addedBytes.Load(),
 	}
 	read.callback = cached.handleResponse
 }
@@ -133,6 +129,8 @@ type cachedRead struct {
 	deadline       time.Time
 	callback       EncodedReadCallback
 	isRepeated     bool
+	// startAddedBytes is the argument of DocumentCache.observeLag.
+	startAddedBytes int64
 }
 
 func (r *cachedRead) handleResponse(response []byte, err error) {
@@ -143,6 +141,7 @@ func (r *cachedRead) handleResponse(response []byte, err error) {
 	expander := responseExpanderPool.Get().(*responseExpander)
 	defer expander.release()
 	cache := r.client.options.DocumentCache
+	cache.observeLag(r.startAddedBytes)
 	expanded, isComplete := expander.expandResponse(cache, response)
 	cache.savedBytes.Add(int64(len(expanded) - len(response)))
 	switch {

@@ -4,8 +4,10 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -53,7 +55,88 @@ func TestRangeOfEpochsStaysBoundedWhileBodiesAreReceivedAgain(t *testing.T) {
 	require.NoError(t, state.UnmarshalVT(*cache.encodedState.Load()))
 	require.EqualValues(t, 2*maxEpochCount, state.Epoch)
 	require.Less(t, state.Epoch-state.OldestEpoch, uint32(maxEpochCount))
-	require.Equal(t, 1, cache.bodies.Len())
+	require.Equal(t, 1, cache.bodies.count)
+}
+
+func TestResponsesDoNotWaitForAnotherUpdateOfTheCache(t *testing.T) {
+	cache := NewDocumentCache(1 << 20)
+	isExpanded := func(historyID uint64, text string, action genpinv1.CacheAction) bool {
+		_, isComplete := new(responseExpander).expandResponse(cache, encodeCachedResponse(historyID, text, action))
+		return isComplete
+	}
+	require.True(t, isExpanded(1, "first", genpinv1.CacheAction_CACHE_ACTION_STORE))
+	cache.mutex.Lock()
+	require.True(t, isExpanded(1, "", genpinv1.CacheAction_CACHE_ACTION_RENEW))
+	require.True(t, isExpanded(2, "second", genpinv1.CacheAction_CACHE_ACTION_STORE))
+	cache.applyUpdatesAndUnlock()
+	require.True(t, isExpanded(2, "", genpinv1.CacheAction_CACHE_ACTION_LOAD))
+}
+
+func TestBodiesThatARequestAnnouncesOutlastASlowRead(t *testing.T) {
+	const bodyCount = 640
+	// Each response has another body, of the same size.
+	text := strings.Repeat("x", 1000)
+	cache := NewDocumentCache(bodyCount * (len(text) + cachedBodyOverheadBytes))
+	var historyID uint64
+	addBodies := func(count int) {
+		for range count {
+			historyID++
+			new(responseExpander).expandResponse(cache, encodeCachedResponse(historyID, text, genpinv1.CacheAction_CACHE_ACTION_STORE))
+		}
+	}
+	addBodies(2 * bodyCount)
+	isHeldAfterRead := func(addedCount int) bool {
+		var state genpinv1.DocumentCache
+		require.NoError(t, state.UnmarshalVT(*cache.encodedState.Load()))
+		startAddedBytes := cache.addedBytes.Load()
+		addBodies(addedCount)
+		cache.observeLag(startAddedBytes)
+		addBodies(bodyCount / 32)
+		return state.OldestEpoch > cache.firstEpoch
+	}
+	require.False(t, isHeldAfterRead(bodyCount/4))
+	require.True(t, isHeldAfterRead(bodyCount/4))
+
+	addBodies(2 * bodyCount)
+	require.False(t, isHeldAfterRead(bodyCount/4), "the reserve must shrink again")
+}
+
+func TestConcurrentResponsesKeepTheSizeExactAndWithinTheLimit(t *testing.T) {
+	const limitBytes = 64 << 10
+	cache := NewDocumentCache(limitBytes)
+	var group sync.WaitGroup
+	for seed := range uint64(4) {
+		group.Go(func() {
+			random := rand.New(rand.NewPCG(seed, 0))
+			for range 5000 {
+				historyID := 1 + random.Uint64N(300)
+				text := strings.Repeat("x", int(historyID))
+				action := genpinv1.CacheAction(1 + random.IntN(3))
+				response := encodeCachedResponse(historyID, "", action)
+				if action == genpinv1.CacheAction_CACHE_ACTION_STORE {
+					response = encodeCachedResponse(historyID, text, action)
+				}
+				if expanded, isComplete := new(responseExpander).expandResponse(cache, response); isComplete {
+					assert.Equal(t, encodeCachedResponse(0, text, genpinv1.CacheAction_CACHE_ACTION_UNSPECIFIED), expanded)
+				} else {
+					assert.NotEqual(t, genpinv1.CacheAction_CACHE_ACTION_STORE, action)
+				}
+				assert.LessOrEqual(t, cache.GetStatistics().SizeBytes, limitBytes)
+			}
+		})
+	}
+	group.Wait()
+	heldBytes := 0
+	slots := cache.bodies.getSlots()
+	for index := range slots {
+		if body := slots[index].body.Load(); body != nil {
+			_, foundIndex := slots.findBody(body.key)
+			require.Equal(t, index, foundIndex)
+			heldBytes += body.getSize()
+		}
+	}
+	require.Equal(t, heldBytes, cache.GetStatistics().SizeBytes)
+	require.Greater(t, heldBytes, limitBytes/2)
 }
 
 // BenchmarkDocumentCache reports what a full cache costs for a response with 20 bodies of 1 KB.

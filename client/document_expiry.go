@@ -17,12 +17,11 @@ func (c *DocumentCache) scheduleExpiry() {
 // expireEpochs evicts the epochs that had ended at its previous call, and ends the current one.
 func (c *DocumentCache) expireEpochs() {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.applyUpdatesAndUnlock()
 	for c.expiringEpochCount > 0 {
-		c.evictOldestEpoch()
+		c.evictOldestBodies(0)
 	}
 	c.expiringEpochCount = len(c.epochs)
 	c.beginEpoch()
 	c.isExpiryScheduled = false
-	c.scheduleExpiry()
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -36,12 +37,17 @@ type gatewayState struct {
 	// latencies has a moving average of each kind of successful read, less distance, or 0 without samples.
 	latencies      [readKindCount]time.Duration
 	lastAnswerTime time.Duration
+	// answeredSendTime is the latest time at which a read was sent that it has answered.
+	answeredSendTime time.Duration
 	// isSuspect is set by a late or failed read, and cleared by an answer in time.
 	isSuspect bool
 	// overtakenCount is the number of its unanswered reads that another gateway got no earlier and has answered.
 	overtakenCount int
 	// isDisconnected lasts from the failure of a stream to the first message of another.
 	isDisconnected bool
+	// readsOtherSites is that of its latest response. It is presumed after a disconnect, because the hosts of its site may have
+	// restarted too.
+	readsOtherSites bool
 	// isRemoved is set while the cluster does not list the gateway. Once that is disconnected too, it gets no probe.
 	isRemoved    bool
 	attemptCount int
@@ -49,11 +55,26 @@ type gatewayState struct {
 	throttle     throttle
 }
 
+func (g *gatewayState) recordDisconnect() {
+	g.isDisconnected, g.isSuspect, g.readsOtherSites = true, true, true
+}
+
+// compareRoute orders gateways by the way to the data: first those that read at their own site, and then the nearer ones.
+func (g *gatewayState) compareRoute(other *gatewayState) int {
+	switch {
+	case g.readsOtherSites == other.readsOtherSites:
+		return cmp.Compare(g.distance, other.distance)
+	case g.readsOtherSites:
+		return 1
+	}
+	return -1
+}
+
 func (g *gatewayState) getRank() gatewayRank {
 	switch {
 	case g.isDisconnected:
 		return rankDisconnected
-	case g.overtakenCount > 0:
+	case g.overtakenCount > 0 || g.silence.isPinged:
 		return rankOvertaken
 	case g.isSuspect:
 		return rankSuspect
@@ -75,6 +96,7 @@ type gatewaySet struct {
 func (s *gatewaySet) recordAnswer(index int, kind readKind, latency, now time.Duration) {
 	gateway := &s.gateways[index]
 	gateway.lastAnswerTime = now
+	gateway.answeredSendTime = max(gateway.answeredSendTime, now-latency)
 	if gateway.isSuspect && latency < s.getHedgeDelay(index, kind) {
 		gateway.isSuspect = false
 	}
@@ -115,7 +137,7 @@ func (s *gatewaySet) pickNext(worstRank gatewayRank, isEligible func(index int) 
 		if best == noGateway || s.isPreferred(index, best) {
 			best = index
 		}
-		if rank == rankInUse && s.gateways[index].distance == 0 {
+		if rank == rankInUse && s.gateways[index].distance == 0 && !s.gateways[index].readsOtherSites {
 			break
 		}
 	}
@@ -125,12 +147,12 @@ func (s *gatewaySet) pickNext(worstRank gatewayRank, isEligible func(index int) 
 	return best
 }
 
-// isPreferred orders responsive gateways by distance, all by rank, and avoided ones by their last answer.
+// isPreferred orders responsive gateways by route, all by rank, and avoided ones by their last answer.
 func (s *gatewaySet) isPreferred(index, otherIndex int) bool {
 	gateway := &s.gateways[index]
 	other := &s.gateways[otherIndex]
-	if gateway.isResponsive() && other.isResponsive() && gateway.distance != other.distance {
-		return gateway.distance < other.distance
+	if order := gateway.compareRoute(other); order != 0 && gateway.isResponsive() && other.isResponsive() {
+		return order < 0
 	}
 	if gateway.getRank() != other.getRank() {
 		return gateway.getRank() < other.getRank()
@@ -146,7 +168,7 @@ func (s *gatewaySet) pickForNewReads(kind readKind) int {
 	other := &s.gateways[otherIndex]
 	next := &s.gateways[nextIndex]
 	isFaster := other.latencies[kind] > 0 && slowLatencyRatio*float64(other.latencies[kind]) < float64(next.latencies[kind])
-	if isFaster && other.distance == next.distance && other.getRank() == rankInUse {
+	if isFaster && other.compareRoute(next) == 0 && other.getRank() == rankInUse {
 		return otherIndex
 	}
 	return nextIndex
@@ -174,16 +196,18 @@ func (s *gatewaySet) hasSiteRejected(index int, failedGateways []int) bool {
 	return false
 }
 
-// pickAvoided returns a random avoided gateway other than excluded, or noGateway. It skips a responsive one that is
-// farther than excluded, whose recovery would change no choice.
+// pickAvoided returns a random avoided gateway other than excluded, or noGateway. One that reads other sites is avoided
+// too, unless excluded does. It skips a responsive one that is farther than excluded, whose recovery would change no choice.
 func (s *gatewaySet) pickAvoided(excluded int) int {
 	picked := noGateway
 	candidateCount := 0
 	for index := range s.gateways {
 		gateway := &s.gateways[index]
-		isStandby := gateway.isResponsive() && gateway.distance > s.gateways[excluded].distance
+		used := &s.gateways[excluded]
+		isStandby := gateway.isResponsive() && gateway.distance > used.distance && !used.readsOtherSites
+		isInUse := gateway.getRank() == rankInUse && (!gateway.readsOtherSites || used.readsOtherSites)
 		isGone := gateway.isRemoved && gateway.isDisconnected
-		if index == excluded || gateway.getRank() == rankInUse || isStandby || isGone {
+		if index == excluded || isInUse || isStandby || isGone {
 			continue
 		}
 		candidateCount++

@@ -82,6 +82,7 @@ type Producer struct {
 	queue           []submission     // not yet in a request
 	requests        []*appendRequest // not yet acknowledged, in sequence order
 	sentCount       int              // the prefix of requests that the current call has sent
+	isCallDraining  bool             // the current call sends no further request
 	nextSequence    uint64
 	lastCheckpoint  []byte
 	lastNumber      uint64

@@ -58,18 +58,39 @@ func (p *Producer) getOldestRequest() *appendRequest {
 	return p.requests[0]
 }
 
-// fetchLeaderAddress asks the nearest usable node at another site than that of excluded. It returns "" without an answer.
-func (p *Producer) fetchLeaderAddress(ctx context.Context, excluded *endpoint) string {
+// findNodeAtOtherSite returns the nearest usable node at another site than that of excluded, or nil.
+func (p *Producer) findNodeAtOtherSite(excluded *endpoint) *endpoint {
 	excludedLocation := excluded.location.Load()
 	others := slices.DeleteFunc(slices.Clone(p.pool.listEndpoints()), func(e *endpoint) bool {
 		known := e.location.Load()
 		return excludedLocation == nil || known == nil || known.site == excludedLocation.site || e.isAvoided.Load()
 	})
 	if len(others) == 0 {
-		return ""
+		return nil
 	}
 	distances := listDistances(others)
-	nearest := others[slices.Index(distances, slices.Min(distances))]
+	return others[slices.Index(distances, slices.Min(distances))]
+}
+
+// pickNode returns the node for the call after the one to previous, which is nil before the first. If previous is
+// unreachable, its whole site may be.
+func (p *Producer) pickNode(previous *endpoint, leaderAddress string) *endpoint {
+	node := p.pool.findUsableEndpoint(leaderAddress)
+	if node == nil && previous != nil && previous.isAvoided.Load() {
+		node = p.findNodeAtOtherSite(previous)
+	}
+	if node == nil {
+		node = p.pool.pickEndpoint(previous)
+	}
+	return node
+}
+
+// fetchLeaderAddress asks a node at another site than that of excluded. It returns "" without an answer.
+func (p *Producer) fetchLeaderAddress(ctx context.Context, excluded *endpoint) string {
+	nearest := p.findNodeAtOtherSite(excluded)
+	if nearest == nil {
+		return ""
+	}
 	ctx, cancel := context.WithTimeout(ctx, leaderCheckTimeout)
 	defer cancel()
 	request := &genpinv1.GetStreamRequest{Stream: p.state.Stream}

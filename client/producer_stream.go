@@ -91,11 +91,7 @@ func (p *Producer) run(ctx context.Context) {
 	var diskFull diskFullBackoff
 	leaderAddress := p.state.LeaderAddress
 	for {
-		if leader := p.pool.findUsableEndpoint(leaderAddress); leader != nil {
-			endpoint = leader
-		} else {
-			endpoint = p.pool.pickEndpoint(endpoint)
-		}
+		endpoint = p.pickNode(endpoint, leaderAddress)
 		var err error
 		leaderAddress, err = p.runCall(ctx, endpoint)
 		p.recordEndOfCall(isRefusal(err) && !isRetryable(err))
@@ -141,7 +137,7 @@ func (p *Producer) recordEndOfCall(isRefused bool) {
 			request.mayBeSaved, request.unansweredEpoch = true, p.epoch
 		}
 	}
-	p.sentCount = 0
+	p.sentCount, p.isCallDraining = 0, false
 }
 
 // hasUnansweredAttempt reports whether an earlier attempt of the oldest request can still take effect.
@@ -187,7 +183,8 @@ func (r *appendRequest) isCoveredBy(state *genpinv1.StreamState) bool {
 }
 
 // runCall sends the unacknowledged requests, then new ones, until the call fails or the leader
-// proves to be another node of the pool.
+// proves to be another node of the pool. The requests that node has forwarded then get their receipts first, because
+// after a failover they are the whole backlog.
 func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress string, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -234,11 +231,15 @@ func (p *Producer) runCall(ctx context.Context, node *endpoint) (leaderAddress s
 		}
 		p.requests[0], p.requests, p.sentCount, p.hasProgress = nil, p.requests[1:], p.sentCount-1, true
 		p.acknowledgementTimeout = 0
+		if p.pool.findUsableEndpoint(receipt.LeaderAddress) != nil && receipt.LeaderAddress != node.address {
+			leaderAddress, p.isCallDraining = receipt.LeaderAddress, true
+		}
+		isDrained := p.isCallDraining && p.sentCount == 0
 		p.mutex.Unlock()
 		p.completeSubmissions(request.items, receipt, nil)
 		p.pool.recordLeader(receipt.LeaderAddress)
-		if p.pool.findUsableEndpoint(receipt.LeaderAddress) != nil && receipt.LeaderAddress != node.address {
-			return receipt.LeaderAddress, finishCall(nil)
+		if isDrained {
+			return leaderAddress, finishCall(nil)
 		}
 	}
 }
@@ -275,6 +276,9 @@ func (p *Producer) sendRequests(ctx context.Context, stream grpc.ClientStream) {
 func (p *Producer) takeUnsentRequest() (request *appendRequest, isBacklogged bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.isCallDraining {
+		return nil, false
+	}
 	if p.sentCount == len(p.requests) {
 		if len(p.queue) == 0 {
 			return nil, false

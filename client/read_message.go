@@ -127,6 +127,8 @@ func (b *resultBatch) decode(message []byte) error {
 		switch fields.Number {
 		case fieldnumber.ContextResultBatchIsOverloaded:
 			b.isOverloaded = fields.Integer != 0
+		case fieldnumber.ContextResultBatchReadsOtherSites:
+			b.readsOtherSites = fields.Integer != 0
 		case fieldnumber.ContextResultBatchResults:
 			result, err := decodeResult(fields.Bytes)
 			if err != nil {

@@ -167,8 +167,9 @@ type readResult struct {
 
 // resultBatch is a decoded ContextResultBatch.
 type resultBatch struct {
-	results      []readResult
-	isOverloaded bool
+	results         []readResult
+	isOverloaded    bool
+	readsOtherSites bool
 }
 
 // handleMessage takes the results of one message from a gateway.
@@ -182,19 +183,39 @@ func (r *readRouter) handleMessage(gateway int, batch resultBatch, now time.Dura
 		state.throttle.recordResults(len(batch.results))
 	}
 	for _, result := range batch.results {
+		if result.err == nil && result.id != 0 {
+			state.readsOtherSites = batch.readsOtherSites
+		}
 		// There is no read for a ping, or after the deadline.
 		if read := r.reads[result.id]; read != nil {
 			r.handleResult(read, gateway, result, now)
 		}
 	}
 	state.silence.recordMessage(now, state.attemptCount > 0)
+	r.leaveOvertakenStreams(state, now)
+}
+
+// leaveOvertakenStreams moves the reads of the gateways that have not answered a ping although answering, which got a read no
+// earlier, has answered that. The hedges cannot do it when a whole site is silent, because those within it spend every token.
+func (r *readRouter) leaveOvertakenStreams(answering *gatewayState, now time.Duration) {
+	for gateway := range r.gateways {
+		state := &r.gateways[gateway]
+		extraDistance := max(state.distance-answering.distance, 0)
+		switch {
+		case !state.silence.isPinged || state.silence.isAbandoned() || state.silence.startTime+extraDistance > answering.answeredSendTime:
+		case r.transport.hasMovedBytes(gateway):
+			state.silence.recordPing(now)
+		default:
+			state.silence.isOvertaken = true
+			r.moveReads(gateway, nil, now)
+		}
+	}
 }
 
 // handleStreamEnd fails every attempt on a gateway with err.
 func (r *readRouter) handleStreamEnd(gateway int, err *Error, now time.Duration) {
 	state := &r.gateways[gateway]
-	state.isDisconnected = true
-	state.isSuspect = true
+	state.recordDisconnect()
 	state.silence.recordEnd()
 	r.transport.closeStream(gateway)
 	if state.attemptCount == 0 {
@@ -455,17 +476,24 @@ func (r *readRouter) handleSilence(gateway int, now time.Duration) {
 	state := &r.gateways[gateway]
 	message := fmt.Sprintf("gateway %s did not answer a ping within %v", state.address, state.silence.getPingTimeout())
 	err := &Error{Code: codes.Unavailable, Message: message}
-	state.isDisconnected = true
-	state.isSuspect = true
+	state.recordDisconnect()
 	state.silence.recordTimeout(now)
 	r.transport.checkStream(gateway)
-	isAwaitedElsewhere := func(a attempt) bool { return !a.isProbe && !r.gateways[a.gateway].silence.hasTimedOut() }
+	r.moveReads(gateway, err, now)
+}
+
+// moveReads sends the reads that only abandoned streams have, one of them that of gateway, to another gateway too. It
+// records err for them, unless that is nil.
+func (r *readRouter) moveReads(gateway int, err *Error, now time.Duration) {
+	isAwaitedElsewhere := func(a attempt) bool { return !a.isProbe && !r.gateways[a.gateway].silence.isAbandoned() }
 	for _, read := range r.wakeQueue {
 		if read.isDone || read.findAttempt(gateway) < 0 || slices.ContainsFunc(read.attempts, isAwaitedElsewhere) {
 			continue
 		}
-		read.recordError(err)
-		other := r.pickNext(rankDisconnected, func(index int) bool { return !r.gateways[index].silence.hasTimedOut() })
+		if err != nil {
+			read.recordError(err)
+		}
+		other := r.pickNext(rankDisconnected, func(index int) bool { return !r.gateways[index].silence.isAbandoned() })
 		if other != noGateway {
 			r.sendAttempt(read, attempt{gateway: other, sendTime: now})
 		}

@@ -49,6 +49,8 @@ type simulation struct {
 	isThrottling func(gateway int) bool
 	// isConnectionLost makes the check of a stream end it.
 	isConnectionLost bool
+	// The first remoteReaderCount gateways set reads_other_sites.
+	remoteReaderCount int
 
 	startedCount int
 	sentCounts   []int
@@ -110,7 +112,7 @@ func (s *simulation) advance() {
 		case result.err == errRefused:
 			s.router.handleStreamEnd(result.gateway, result.err, s.now)
 		default:
-			s.router.handleMessage(result.gateway, resultBatch{[]readResult{result.readResult}, result.isOverloaded}, s.now)
+			s.router.handleMessage(result.gateway, resultBatch{[]readResult{result.readResult}, result.isOverloaded, result.gateway < s.remoteReaderCount}, s.now)
 		}
 	}
 	delete(s.resultsByTime, s.now)

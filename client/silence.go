@@ -19,6 +19,8 @@ const (
 type silenceDetector struct {
 	isWaiting bool
 	isPinged  bool
+	// isOvertaken is set once another gateway has answered a read that was sent after the ping.
+	isOvertaken bool
 	// startTime is when the silence began, or when the current timeout did.
 	startTime time.Duration
 	// pingTimeout is 0 until the first timeout of this silence.
@@ -55,6 +57,9 @@ func (d *silenceDetector) isSilent(now time.Duration) bool {
 }
 
 func (d *silenceDetector) hasTimedOut() bool { return d.pingTimeout > 0 }
+
+// isAbandoned reports whether the stream's reads no longer wait for it alone.
+func (d *silenceDetector) isAbandoned() bool { return d.isOvertaken || d.hasTimedOut() }
 
 func (d *silenceDetector) getPingTimeout() time.Duration { return max(d.pingTimeout, minPingTimeout) }
 

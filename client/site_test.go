@@ -76,6 +76,46 @@ func TestReadsLeaveAFailedSiteForTheNextAndReturn(t *testing.T) {
 	}
 }
 
+func TestReadsLeaveASilentSiteBeforeThePingTimeoutWithoutTokens(t *testing.T) {
+	s := newSitesSimulation(3)
+	s.run(time.Second)
+	s.router.tokens = 0
+	copy(s.behaviors, slices.Repeat([]gatewayBehavior{answerAfter(never)}, 3))
+	s.run(time.Second)
+	require.Empty(t, s.errors)
+	require.Less(t, slices.Max(s.latencies), 2*pingDelay)
+	require.Less(t, s.getAmplification(), 1.25)
+}
+
+func TestReadsReturnToARestartedSiteOnlyOnceItReadsLocally(t *testing.T) {
+	s := newSitesSimulation(3)
+	copy(s.behaviors, slices.Repeat([]gatewayBehavior{failWith(errRefused)}, 3))
+	s.run(time.Second)
+	// With few reads, such a gateway is as fast as one at the next site.
+	copy(s.behaviors, slices.Repeat([]gatewayBehavior{answerAfter(normalLatency + 30*millisecond)}, 3))
+	s.remoteReaderCount = 3
+	s.run(3 * time.Second)
+	require.Less(t, sumCounts(s.sentCounts[:3]), s.startedCount/50)
+	require.Zero(t, sumCounts(s.sentCounts[6:]))
+
+	copy(s.behaviors, slices.Repeat([]gatewayBehavior{answerAfter(normalLatency)}, 3))
+	s.remoteReaderCount = 0
+	s.run(time.Second)
+	s.run(time.Second)
+	require.Empty(t, s.errors)
+	require.Zero(t, sumCounts(s.sentCounts[3:]))
+}
+
+func TestGatewaysThatAllReadOtherSitesShareTheReads(t *testing.T) {
+	s := newSimulation(3)
+	s.remoteReaderCount = 3
+	s.run(time.Second)
+	s.run(time.Second)
+	for _, sentCount := range s.sentCounts {
+		require.InEpsilon(t, s.startedCount/3, sentCount, 0.01)
+	}
+}
+
 func TestPauseShorterThanTheDistanceSendsNothingToAnotherSite(t *testing.T) {
 	s := newSitesSimulation(2)
 	s.run(time.Second)

@@ -44,6 +44,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Sites in the servers](sites.md)
 - [Relays, and the idle CPU of a large cluster](site-relays.md)
 - [How a client finds its site](client-sites.md)
+- [What the loss of the leaders' site costs](site-failover.md)
 - [Rebuilding a site](site-rebuild.md)
 - [Three sites on one machine](site-benchmark.md), and [its runs](results-sites.md)
 
@@ -98,6 +99,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Gateway: one event loop, paced rounds, and admission](gateway-batching.md)
 - [Gateway: confirming before or beside the fan-out](gateway-confirmation.md)
 - [Gateway: document bodies](gateway-documents.md)
+- [Searches that are divided among hosts](divided-searches.md)
 - [Which message leaves next](gateway-pacing.md)
 - [Gateway: paginating a walk](gateway-walk.md)
 - [Direct streams beside gRPC](direct-streams.md)
@@ -124,6 +126,9 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 
 ## Measurements
 
+- [The carrier's load on real machines](results-carrier.md), and [what binds at 1,000](a-thousand-machines.md)
+- [All figures at `d64f3d93`](results-d64f3d93.md)
+- [Where the time goes on one machine](where-the-time-goes-one-machine.md)
 - Results of `8aafbad`, run by run: [one machine](results-one-machine.md), [many machines](results-many-machines.md), [search](results-search.md),
   [other workloads](results-workloads.md), [capture](results-capture.md), [faults](results-faults.md), [sizing](results-sizing.md)
 - [Baseline](baseline.md)
@@ -131,6 +136,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Where a read's latency goes](read-latency.md)
 - [The comparison with PostgreSQL](peer-comparison.md)
 - [Comparison with the released a358601](release-comparison.md)
+- [What the second release changed](second-release.md)
 - [Scaling to many machines](scaling.md)
 - [What the bug fixes cost on the main read](cost-of-bug-fixes.md)
 - [The cost of a generation, and a host's write rate](cost-of-a-generation.md)
@@ -148,9 +154,11 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Checking every answer at full rate](benchmark-checker.md)
 - [Fault injection inside the process](fault-injection.md)
 - [Fault schedules, and what they found](fault-schedules.md)
+- [Promise check](promise-check.md)
 - [Record checks](record-check.md)
 - [Promises of the parts that are new since a358601](promises-of-new-parts.md)
 - [Adapted reproductions](adapted-reproductions.md)
 - [A check of the replaced tests](replaced-tests.md)
 - [Bugs of other systems, as tests](bugs-of-other-systems.md)
+- [Following the manual as a new reader](manual-reader.md)
 - [Leads that did not become bugs](leads.md)

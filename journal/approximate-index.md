@@ -273,4 +273,32 @@ made 1,449, 1,462 and 1,535 searches a CPU second at a recall of 0.951, and 1,31
 The rate is about the same as when a search cost 1.7 times as much, which suggests a limit outside the search: a gateway's loop or its 512 permits, with a further round for bodies that are not cached, or the generator's receivers.
 Next: compare `genpin_gateway_read_duration_seconds` with the client's latency, and profile `gateway-0` and `generator`.
 
+The cause was later found in [the client's document cache](client-document-cache.md#the-lock-that-limited-a-process-k1100).
+
 Not measured again: `peer` (the run timed out, with no output), the hybrid and `assistant` reads, and the p99 during a training.
+
+## On AVX-512
+
+The kernel tests and the test of fixed bits pass on a Zen 4 with VNNI. Nothing below was kept. Variants alternated every 32 queries in one process on a busy machine, which makes equal variants agree within 1%.
+The index had a million MiniLM vectors and 40,000 updates, and the effort was 30. All variants returned the same hits.
+
+| Scan of the entries | CPU µs of a search, three rounds |
+|---|---|
+| As it is: prefetch 4 blocks ahead, 8 lists at a time | 160, 165, 159 |
+| 2 blocks ahead; 8 blocks | 167, 173, 166; 178, 182, 174 |
+| 8 blocks ahead, into L2; only each block's header | 182, 183, 173; 206, 214, 206 |
+| Non-temporal prefetches | 160, 165, 159 |
+| 3 lists at a time; 16 | 171, 175, 170; 176, 182, 179 |
+
+So the constants from the Zen 3 are the best here too. The scan is 45% of a search, at about 6 ns a cache line, which is what one core gets from memory.
+
+A search with a filter of 2 or 6% takes 450 to 550 µs, and its 99th percentile 1.2 to 2 ms. A quarter of that builds the bitmap of matches.
+
+| Change | Time of a filtered search |
+|---|--:|
+| Estimate the number of matches from 1,024 words of the bitmap | 2% less |
+| Merge bitmaps eight words at a time, or as four streams | 0 to 4% less |
+| Prefetch the summaries of the young segment's matches | No effect |
+| Test a block's rows in a function of its own, without an iterator | 2 to 6% more |
+
+Together that is under 1% of a host's time, because a tenth of the searches have a filter.

@@ -207,7 +207,7 @@ The findings in the table come from reading; none was reproduced.
 The fix is complete only while the slots last: up to about 8,000 reads a second to the silent shard from one gateway. Above that, the excess fills the window again and delays other reads until 250 ms.
 During that time the excess waits, although [the limits](../docs/limits.md#reads) say that it fails at once.
 
-All 17 runs passed, with 3,062,737 reads, 1,075,211 acknowledged writes and 3,313 faults, and none was repeated; [the guarantees](../docs/guarantees.md#the-audit) have the figures.
+All 17 runs passed, with 3,062,737 reads, 1,075,211 acknowledged writes and 3,313 faults, and none was repeated; [the guarantees](../docs/testing.md#the-audit) have the figures.
 The 16 local runs had the settings of the audit of c7ce7ca. On five machines, both replicas of the feature shard were paused together for 7 s, and three partitions separated
 both replicas of a shard from a gateway. The status showed no recovering member before any of the 6 empty or old disks, and those servers logged no warning or error.
 
@@ -287,7 +287,7 @@ source freshness; moves; pairing and recovery; the archiver and the restore. `Pi
 Before the last fix, seeds 1801 to 1823 and 1850 to 1853 ran on the code of their time, each once. Seeds 1810 and 1850 found fault 1, and 1816 and 1823 fault 3; both of those had 12 shards on a host and a span every 4 s.
 The others passed, apart from the two mistakes above. Seeds 1824, 1825 and 1854 passed on 056175f.
 
-The final audit ran on d5c2c47, at a load average of up to 300 on 32 CPUs: seeds 1827 to 1833, 1837 and 1855, each once, with no violation. [The guarantees](../docs/guarantees.md#the-audit) have the counts.
+The final audit ran on d5c2c47, at a load average of up to 300 on 32 CPUs: seeds 1827 to 1833, 1837 and 1855, each once, with no violation. [The guarantees](../docs/testing.md#the-audit) have the counts.
 Later changes of `loop/attempt.go`, `read_service.go` and the Go client's `Append` were read, and then audited on dc97962, which also changes the limit of unsent results: seeds 2001 and 2002, 60 s each, had 250,520 reads, 195 faults and no violation. No run was on several machines, so the only real power losses are those of the earlier audits, on the code of a6b3421 and before.
 
 ## The audit on several machines, and the search for rare test failures
@@ -325,7 +325,7 @@ On one machine, seeds 2101 (sustained overload), 2102 (upgrade from a358601), 21
 documents that error for the case that no node with space can lead. Earlier audits had counted it as a documented reason, and the Go producer retries it. Since 90a95db the leader answers `NOT_LEADER` while it hears a peer that is not impaired. The audit's Python
 producer also repeats an append after `DISK_FULL`, because the peers can be down; nobody else has reviewed that.
 
-The final audit ran on 90a95db: seeds 2301 to 2308, each once, with no violation, and no `DISK_FULL` in 41 faults of a nearly full disk. [The guarantees](../docs/guarantees.md#the-audit) have the counts.
+The final audit ran on 90a95db: seeds 2301 to 2308, each once, with no violation, and no `DISK_FULL` in 41 faults of a nearly full disk. [The guarantees](../docs/testing.md#the-audit) have the counts.
 
 ### Rare failures of tests
 

@@ -46,3 +46,9 @@ from 30 machines was not run.
 - Between workers, the real-time order of default reads is checked with up to 20 ms of delay, the period of the exchange.
 - While a write's outcome is uncertain, a paginated walk that it touches is checked row by row, not for missing rows. An unknown transaction is not
   checked for atomicity.
+
+## The model at the carrier's size
+
+A worker needed 14 GB for 15 minutes at 180,000 events/s. Each written key took a slot of 48 bytes, in a table at a load of 25 to 50%, on the Go heap, which doubles it between two collections.
+The links to older versions are now only in the superseded entries, so a slot has 32 bytes. The table is outside the heap, at a load of 47 to 70%. That is about 56 bytes a key instead of 266, by arithmetic.
+`BenchmarkApply` went from 609 to 775 ns an event in single runs on a busy machine.

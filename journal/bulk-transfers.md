@@ -67,3 +67,41 @@ One set cannot reach 300 s here. Its leader moves 130 GB, which takes 370 s at 3
 
 **A load that outruns the archive** waits at the disk reserve and then continues. A test with small disks and a capped backup location showed producers sending their windows again every 20 ms, 170 MB/s into each node.
 They now back off to 1 s; the gain was not measured alone. Leadership also moves back and forth as the disks cross the reserve, 25 times in the run above. That cost no append, and was not changed.
+
+## The carrier's load
+
+The target is 125,000 customers/s. These counts are from 1.5 million customers in the shape of `carrier`, on one busy machine.
+
+| For each customer | Amount | At the target |
+|---|--:|--:|
+| Log: features 900, graph 620 | 1,530 B | 190 MB/s |
+| The same on a link, or in the archive | 1,030 B | 128 MB/s |
+| Leaves a leader: 2 copies. The follower that archives: 1.5. The other: 0.5 | | 256, 192 and 64 MB/s, divided by the sets |
+| CPU of the leader; the archiving follower; the other | 37; 12; 6 µs | 6.8 cores |
+| CPU of the graph hosts; the feature hosts; the loader | 33; 20; 17 µs | 8.8 cores |
+
+**The limit.** With links of 100 MB/s, one set reaches 48,000 customers/s, and the target needs three sets. More partitions in set 0 do not help, because they all lead on the sequencer's leader.
+On one machine, `local` writes three outbox logs, two hosts' logs and the archive, which is 8.7 KB a customer. Its 66,000 customers/s are then 570 MB/s, on a disk that sustains 300 to 600. So that figure is the disk's, and the code was not changed for it.
+
+**On 16 machines** of 8 cores with four sets, the load made 290,000 customers/s (20 million, Zen 5) and 370,000 (the first quarter of 150 million, Zen 3). Over 55 s of the second run:
+
+| Machines | Computing, of 8 cores | Waiting for the disk | Idle | Sent, MB/s | Written, MB/s |
+|---|--:|--:|--:|--:|--:|
+| A set's leader, and a host | 5.4–6.8 | 0.1–0.2 | 1.0–2.4 | 177–202 | 215–268 |
+| A follower that archives, and a host | 4.3–5.8 | 0.2–0.6 | 2.0–3.0 | 108–128 | 223–267 |
+| The other follower, and a host | 2.9–5.0 | 0.3–0.5 | 2.5–4.4 | 45–82 | 236–280 |
+| A document host | 0.1 | 0 | 7.9 | 0 | 1 |
+
+The leaders' machines are the busiest. The archive is slower than the load: 260 MB/s in the first run, into one S3 server. So the outbox disks of 8 GiB
+filled, and the rest of the 150 million ran at 240,000 customers/s: 585 s for the appends, and 694 s in all. The tail of the first run was 20 s in which the hosts applied the rest, and 44 s of training the index.
+
+| Change | Gain |
+|---|---|
+| A closed cluster's leader admits a twentieth of its spare disk space a second ([K1191](bugs/bug-k1191-leaders-move-at-the-disk-reserve.md)) | On real processes with outbox disks of 500 MB, one run each: 0 handovers instead of 6, but **76 s instead of 32** for 700,000 customers. A set loads at most a thirtieth of its spare space a second, which is 240 MB/s for 8 GiB |
+| A replaced writer of the archive stops ([K1110](bugs/bug-k1110-two-writers-upload-one-backlog.md)) | In its test, 25 generations took 39 in uploads before |
+| Each loader has equally many streams on each partition | Not measured. Three loaders had 1, 2, 3, 3, 2 and 1 streams on six partitions |
+
+The rate is proportional to the space because a node learns of the archive's progress only every 10 s. A fixed threshold would stop the producers for that long, and they replace a call that is silent for 2 s.
+
+**Not built.** 72% of a leader's samples decode events into messages and encode them again; converting the wire format directly would save most of that. Compressing an entry once, in the log, would save a third of every
+log's disk writes. Neither raises the archive's rate. Backups are not compressed, although S2 leaves 0.3 of the graph.

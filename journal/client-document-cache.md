@@ -45,3 +45,64 @@ against about 23,000 without the cache, so 95% of the text is saved. 19 of the 1
 `BenchmarkDocumentCache`, three runs on a busy Zen 3, for 20 bodies of 1 KB and including the building of the response: 15 µs if all are held, and 35 to 47 µs and 21 KB of garbage if none ever repeats.
 
 One goroutine did that work and ran the callbacks for a whole stream. A message with 24 results or more is now divided among cores.
+
+## The lock that limited a process (K1100)
+
+**Problem.** `local-real` on a million vectors queued for up to a second at 30,000 reads/s while half of the cores were idle, and we had looked for the cause in the search scheduler and the gateway.
+Times recorded inside the gateway showed something else. Of a typical read's 1,400 ms, 1,120 passed before it started, 30 at the stores, and 250 between its end and the encoding of its result. So the client was not taking
+results, and the gateway starts no read of a client with 32 MiB of those. A blocking profile of the client had 40 to 65 s of waiting for this cache's `sync.RWMutex` in 8 s.
+
+Every response with a new body took the write lock. Once several goroutines wait, each is woken by its predecessor. That allowed about 15,000 responses a second, or 65 µs for each, for all clients
+of the process together, which is why more clients did not help.
+
+`local` with 200,000 customers and 600,000 documents, so that most bodies miss, at 30,000 reads/s for 8 s after 5 s. The first two rows alternated on one 32-core machine, and the last two on another.
+
+| Version | Answered a second | p50 ms | Errors | Repeated reads | Steal, cores |
+|---|---|---|---|---|---|
+| `sync.RWMutex` | 7,953; 10,866; 15,574 | ∞; ∞; 3,899 | 116,000–176,000 | 43,000–75,000 | 18; 16; 1.6 |
+| `sync.Mutex`, with copies and comparisons outside | 23,057; 20,326; 19,436 | 844; 2,032; 2,097 | 56,000–85,000 | 69,000–83,000 | 0.2; 0.9; 2.3 |
+| Lock-free lookups, and updates left to the lock's holder | 29,071; 29,837; 30,059 | 65; 5.3; 2.9 | 7,176; 802; 0 | 43,288; 9,081; 153 | 2.3; 2.0; 0.05 |
+| **That, and a reserve that follows the lag** | 30,033; 30,031; 30,070 | 3.4; 2.9; 2.8 | 0 | 316; 144; 178 | 0.25; 0.02; 0.02 |
+
+**Wrong guess:** that a lock held for a microsecond needs no more than a plain mutex, whose waiters spin. They still waited for 48 to 52 s in 8 s. Go's mutex hands over in FIFO order once a waiter is a millisecond old, so one
+preempted holder starts a convoy that never ends. Locks for stripes were rejected on paper: a response touches 20 of them, so each is busy enough for the same convoy.
+
+**The reserve.** The cache withdraws its oldest eighth from the gateways before it evicts that. When every body misses, an eighth lasts 45 ms. Slower reads then refer to evicted bodies and are repeated with all 20, which
+sustains the backlog. The reserve now grows by twice the new bytes that arrived during the slowest recent read. Its gain is **not isolated** by the table, because the runs without it had more steal time. The one run with it that
+began with a backlog (a p99 of 356 ms in its first second) repeated 316 reads.
+
+## LRU instead of FIFO
+
+The tenth of the reads that have a filter return rare documents. Those pushed the popular ones out, and every gateway then sent each again. A client cannot fix that alone, because the gateways' estimates would not follow. So a gateway that
+omits a body from the older half of the epochs asks for its **renewal**, and both sides move it to the current epoch. Renewals do not count towards the end of an epoch, or they would cause further renewals.
+
+| `local-real`, 1M MiniLM vectors, two gateways, three alternating runs | Bytes of an answer |
+|---|---|
+| FIFO | 5,979; 5,962; 5,973 |
+| LRU | 4,035; 4,035; 3,991 |
+
+About 2,000 of those are no bodies, so the bodies' bytes are halved. CPU time and latency did not differ beyond the noise. The Python client does not accept renewals yet.
+
+## Admission
+
+On many machines an answer of `carrier` still had 18 KB. Each gateway has to send a body once before it can omit it, so with many gateways a popular body must outlast many more reads. The rare bodies of the filtered
+reads replaced the whole cache in about 40,000.
+
+| Option | Why not |
+|---|---|
+| A client uses few gateways, or sends similar queries to the same one | It would override the balancing of load, and the rules for failures |
+| Keep one in four new bodies, at random | It needs a constant, and every popular body is sent four times |
+| Keep a body that the gateway's table has ever had | How long the table remembers depends on the number of clients |
+| **Once the client evicts, keep a body only from its second use within the client's epochs** | Kept. That is the use which would have been a hit, so it needs no constant. A record without a size remembers the first |
+
+It changes no message, so it also applies to Python and to older clients. The price is a second transfer of each new body.
+
+The real cache and table were run with a model of the traffic: 4,096 queries with 27 popular documents each, a tenth of the reads among 1,000 others, a rewrite for every ten reads, and no delay.
+
+| Bodies sent for each read, after 500,000 reads | Before | With admission |
+|---|--:|--:|
+| 8 gateways | 6.9 | 2.0 |
+| 2 gateways | 2.0 | 1.6 |
+| 2 gateways, uniform among 100,000 documents; among 600,000 | 0.2; 16.6 | 0.2; 16.6 |
+
+With 8 gateways the gain takes 200,000 reads of a client process to appear. The model explains only 11 of the 18 KB, own documents included. That run was overloaded, so the reserve had probably grown too.

@@ -146,9 +146,58 @@ Wrong guesses:
 Next: starting reads (`io_uring_enter`) is a fifth of the graph host, and scheduling as much. Half of the disk's reads are a walk's 4.3 keys, which lie in different shards' files.
 Blocks that one host writes in the same generation could share a page, but that needs segments that shards share.
 
+## At the carrier's size
+
+150 million customers had to fit hosts with 24 GiB of disk. The graph took 650 B a customer, most of which is the names and types that every node repeats.
+
+### A dictionary for each segment
+
+| Option | Why not |
+|---|---|
+| S2 or zstd on a node | A node has about 100 bytes, and repeats nothing within itself |
+| Compressing pages of 4 KiB | The cache would hold plain nodes, or a read would decompress 40 of them |
+| The memory engine's dictionary of property names | It counts references, and would have to be in the manifest. It would hold data that no segment's age covers |
+| **The segment's first 4 KiB as a dictionary** | Chosen. A flush writes in the order of a hash, so they are a random sample. They leave the disk with their segment, so erasure needs nothing new |
+
+A node is literals and matches in that dictionary, at 3 bytes a step. The cache holds it compressed. A segment whose first 128 KiB save less than an eighth stops trying, as those of random floats do.
+
+The graph's files fell from about 650 to 350 B a customer: 368 MB for a million with the commit log. With 150 million on real machines, each of four hosts had 11.5 GiB, or 330 B a customer.
+In one profile, compressing was 16% of the flushes' CPU, and decompressing 1.4% of the graph host's.
+
+With 3 million customers and a cache of 256 MiB, a walk's disk reads fell from 1.20, 1.20 and 1.14 to 1.10, 1.08 and 1.02 in three alternated runs. That is a tenth, because the misses of Zipf keys fall only with the logarithm
+of the cache's size. The machine was busy and its disk saturated, so those runs say nothing about latency: the old code refused 277,000, 321,000 and 214,000 of 600,000 reads, and the new 340,000, 257,000 and 287,000.
+**The final code has no run of `local-disk` on a quiet machine.**
+
+Compression hid values from the tests that search the files for erased data, and they still passed. They now call `DecompressSegment`, and one also requires that it finds every live value.
+
+### Waiting once for a batch's misses
+
+See [K1111](bugs/bug-k1111-serial-disk-waits.md). Three alternated runs on a quiet machine: `local-disk` with 3 million customers and 256 MiB each for features and the graph, 10 s of warm-up and 20 s.
+
+| | Before | After |
+|---|---|---|
+| Reads refused in the warm-up | 111,000; 85,000; 80,000 | 97,000; 61,000; 94,000 |
+| Reads refused afterwards | 18,293; 0; 0 | 12,687; 0; 0 |
+| p99 of the median second, ms | 18; 9; 9 | 598; 10; 10 |
+
+**Wrong guess:** that these waits caused the p99 and the refusals. **No gain is shown here.** The device's counters explain the runs instead: it gives 55,000 to 75,000 reads a second, each in 3 to 4.6 ms once
+it is saturated and in 0.55 ms before. The load needs 55,000 once the caches are warm, and more until then. The change stays because it bounds a batch's waits by the depth of its queries, and not by their number.
+
+### Other changes
+
+- **A start or a restore fills the cache** from the newest segments, one shard's step at a time. A saved list of the cached keys was rejected by arithmetic: for a cache of 60% of the data, reading the listed blocks
+  takes as long as reading the segments, and the misses of those seconds have loaded the hottest keys anyway. The gain under load was not measured. An initial load already left the cache full.
+- **Garbage stays below the free space** ([K1112](bugs/bug-k1112-garbage-fills-the-disk.md)).
+
+### What stands in the way
+
+- **Cold caches.** The first read of a key needs the disk, and nothing tells the hot keys after a load. A customer's 5.3 keys are in different shards' files, so only a placement that keeps them together would cut that.
+- **Writes.** On a real feature host, 4.4 MB/s of log caused 25 to 35 MB/s of writes. By arithmetic, 9 are the log with its zero fill, 4 history, 7 the rewritten keys, and the rest compaction.
+- **CPU when all is cached.** Profiles of both engines at 50,000 events/s differ by 0.2 cores of flushes on the feature host, of which compaction is 0.09, and by 0.1 of finding each write's previous version. No function is above a tenth of the difference, except copying and system calls. The target of 15% stays **missed**.
+- **K1049** was not reproduced on a quiet machine, and its cause is unknown. A split and an export both touch fresh memory and then free it, which this hypervisor makes slow; that is a guess.
+
 ## Not built
 
 - A damaged block restores its whole shard. Fetching the one key from a sibling would need a new call, and the block's other history.
 - Nothing scrubs cold segments on a replica that writes no backups.
-- A restarted host begins with an empty cache. It could record the cached keys, and read their segments in order.
 - Incremental backups and restarts for the `memory` engine.

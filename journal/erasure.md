@@ -30,6 +30,9 @@ a cache: a host without it scans as before. With 3.5 million graph rows in `genp
 
 Both grow with the graph, and the `disk` engine reads its whole shard. That was not measured.
 
+A bare event (K1039) could be prepared in the same way, but was not. The outbox starts a stream's requests in order, so each erasure would wait for a scan of its own, five times as long
+as the hold, where a host now scans once for all in a batch. A producer with one erasure a second would fall behind for good, and a followed stream would fail reads.
+
 Two counterexamples:
 
 - **A backfill brings the entity back.** The backfill rule protects only rows that have a tombstone, and an erasure has none for a row that is not there yet. The outbox's own backfill of reverse

@@ -50,3 +50,9 @@ The first attempt found a bug. With a budget below one segment, every body alloc
 Only the bodies of the last 128 generations came with their hits, so a cold gateway looked up 20 bodies after every search. Now all come with the hits while over an eighth of the hits that a loop receives are misses,
 which is about where the CPU times of the two ways are equal. Hits of every host count, so with eight hosts or more for a search it never applies. The p99 of a cold `peer` in its first 2 s at 25,000 reads/s, on a quiet Zen 3:
 106 ms without it, and 53 and 51 with it. A threshold of a thirtieth had 141 ms. All are single runs. A window of 1,000 generations instead of 128 did not change the p99 of `local`.
+
+## Growth of the index
+
+While the cache filled with 600,000 documents, three of six runs had one second with a p99 of 112 to 119 ms, always 10 s after the start. That is when the index passes half a million bodies and doubles, under the lock that every loop needs.
+It now has 256 partitions, which double one at a time. In two later runs the worst second had 14 and 30 ms. The cause was only inferred from the timing:
+the three slow runs were also those with the client's [new reserve](client-document-cache.md#the-lock-that-limited-a-process-k1100), which the later two have as well.

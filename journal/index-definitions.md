@@ -135,3 +135,16 @@ unfiltered searches have a sixth of the permitted misses, not a third. Filters a
 was below 0.96.
 
 The first calibration with sampled searches took 11 s on one goroutine at a million rows, and until it ends a search costs twice as much. It now runs a batch for every four processors, and rests as much longer.
+
+## The quick calibration was a periodic overload
+
+`carrier` rewrites a fifth of the documents every minute, so a quick calibration ran every minute. With 64 queries a class it always chose cautious efforts: 39 to 46 instead of 28 to 31 in five of five
+rounds on [real machines](results-carrier.md), for the 7 to 10 s until the full one ended. A step costs about 10%, so searches took up to four times as long, although the same measurement had found a recall of 0.96 to 0.97 at the old efforts.
+
+| Option | Verdict |
+|---|---|
+| Delete the quick calibration | Simplest, but after a mass change the recall would stay low for a full calibration, which grows with the rows |
+| A larger share of changed rows | Another threshold, and only a longer period |
+| **Keep the efforts unless the small sample's mean misses the target** | Chosen. The full calibration still follows at once, and decides with its usual margin |
+
+The price: a real shortfall of about 0.01 can go unnoticed for those seconds. At a true mean of 0.965, a few percent of the checks still raise the efforts by chance.

@@ -64,6 +64,9 @@ marked, `infinity` was marked or became the year 2262, and an interval was a cou
 `structured` stays JSON. With `event.converting.failure.handling.mode=warn`, a change of the primary key gives null for an unchanged
 `real[]` in TOAST. Marking that would also mark each true NULL with the documented settings, so it was left.
 
+The quiet period was later replaced by row counts ([K1057](bugs/bug-k1057-inferred-end-of-a-snapshot.md)), and that null is now marked
+([K1058](bugs/bug-k1058-previous-values-from-kafka.md)).
+
 ## Lag
 
 For plain topics, a marker is proven by the high watermarks that were listed after it. The last stable offset would hide an

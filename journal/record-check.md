@@ -1,6 +1,6 @@
 # Record checks
 
-`scripts/check-records` runs twelve clusters of real processes under faults for three minutes: two with `test/audit`, and ten with `test/recordcheck`.
+[The promise check](promise-check.md) has the latest runs. Before them, `scripts/check-records` ran twelve clusters of real processes under faults for three minutes: two with `test/audit`, and ten with `test/recordcheck`.
 An independent tester (a model) wrote the second, because the audit has one history, no invalid items or dropped columns, and one source that writes all data.
 It rolls back every disk and the backup location, undoes refused rollbacks, and unmounts or loses the location. It derives ancestry from the times of those faults,
 and not from the cluster's lineage. Other work shared the machine, at a load average of 30 to 150 on 32 CPUs.

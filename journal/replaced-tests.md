@@ -148,3 +148,32 @@ It read the changes, and did not run the tests.
 ## The record check's own calls
 
 `aabe6249` changes four waits of the recorder in `test/recordcheck`, after it had failed on a starved machine. [record-check.md](record-check.md) has the causes.
+
+## Review of four changes, by a model that wrote none of them
+
+It read the changes, and did not run the tests.
+
+| Change | Verdict |
+|---|---|
+| `46ca95e8`, the set-up appends of a misbehaving client | Slightly weaker. The nodes are other processes, so a pause like K311's still fails the test, and each append must still succeed once. But any stall of 300 ms in the test's process now excuses an election during that call, and under the race detector its own encoding of 8 MiB may cause one. The repetitions have no limit |
+| `efed3091`, the audit's index of an entity's rows | Equivalent |
+| `28dcf9f8`, the record check's planted errors | Weaker for a record without a successful read. `b0494296` requires them in every record again |
+| `02ac5b3d`, login triggers | Unchanged from PostgreSQL 17 on, and skipped before |
+
+## The set-up appends of `misbehaving-clients`, second version
+
+The version that excused an unknown outcome only after a stall of the test's process failed in 3 of 10 concurrent runs on a starved machine, with stalls of 20 to 156 ms in that process. So one process says little about another.
+`00a8c8e9` repeats the same one-off append after any unknown outcome, for at most five attempts, and reports `repeated_append_count`. The product promises no more than that. **It is weaker:** a large append that
+only sometimes causes an election, as in K311, no longer fails the schedule.
+
+Of 26 runs with either version, two failed otherwise, and neither cause is known. In one, a read got `OVERLOADED` after 2.5 s beside `stalled-http`. The other's message was not kept.
+
+**Both versions are withdrawn.** The reviewer agreed that the second is weaker: it repeats a failed call until it passes, and nothing asserts `repeated_append_count`. The file is again as before `46ca95e8`.
+So the schedule can still fail on a starved machine, with an unknown outcome of a set-up append. Nobody has shown whether starvation alone caused that failure in CI, or a remainder of K311.
+
+## The outbox tests' stand-in for a coordinator
+
+`TestOldDisksThatLackOnlyAnEpochAreRefused/set_0` timed out once in a full run, and in about one of 12 repeats beside other load. The stand-in reported its history only after an empty `SyncHead` had succeeded. If the leader read the archive first,
+it refused that call, so it never had a witness, and answered `OUTBOX_UNAVAILABLE` instead of `HISTORY_MISMATCH`. A coordinator leader that knows its history names it in every call. The stand-in now also reports after the archive's refusal. No assertion, limit or product code changed.
+
+Another model approved the change, and found by reading that coordinators with empty disks are in the stand-in's former position. A set of one member with an old disk then refuses appends with `OUTBOX_UNAVAILABLE`, and wrongly says that no coordinator reaches it. That is open.

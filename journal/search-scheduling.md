@@ -118,3 +118,5 @@ While every core is busy, a pass ends with a yield. The caller that it has woken
 
 Wrong guess: that this would end the queueing of `local-real`. It [did not](approximate-index.md#results-of-the-second-design), also on a quiet machine.
 A pass has at least three queries, as a part had. `local` was not compared with the old scheduler in alternating runs: with passes of two, its document hosts took 3.5 and 3.7 cores, against 3.1 to 3.3 in an earlier session.
+
+The least pass of three queries was [removed later](where-the-time-goes-one-machine.md#what-changed), and a pass is now about 300 µs.

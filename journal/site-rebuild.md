@@ -27,7 +27,7 @@ The command now adds them once the hosts have their shards. Until then their cli
 | First | 94,743 | 3.98 | 29.8 s | Failed reads |
 | **Last** | 0 | 1.52 | 16.2 s | 209 ms |
 
-Both runs also had [another cause](#a-host-with-some-of-its-shards-splits-every-search-open), for different times, so the table overstates the gain.
+Both runs also had [another cause](#a-host-with-some-of-its-shards-splits-every-search), for different times, so the table overstates the gain.
 
 A rebuild at the old addresses has no such order, because clients still list those gateways. Start them last.
 
@@ -42,7 +42,7 @@ A rebuild at the old addresses has no such order, because clients still list tho
 The gateway takes no part in a transfer, and was affected as much. So the threads were descheduled: the seven new processes take 3 to 4 cores of the same machine. Wrong guesses were that the senders' encoding holds the hosts' processors, and that
 probes of the new hosts slow the gateway's pacer. The effect on machines of their own is unmeasured.
 
-## A host with some of its shards splits every search (open)
+## A host with some of its shards splits every search
 
 That explained the plateau, but not the overload, and the run without errors was luck. A later run with the gateways last had 337,540 `OVERLOADED`, from second 33 to 51. The new document host restored its two shards at 32.8 and 51.4 s.
 In exactly that time the two surviving document hosts used 10.3 cores instead of 6.5, while they answered fewer reads. Three earlier runs have the same rise at the first restore, for 1 to 4 s.
@@ -50,7 +50,14 @@ In exactly that time the two surviving document hosts used 10.3 cores instead of
 By reading the code: a gateway groups the shards that have equal routes, and sends one query for each group. While the new host has one shard, the two shards' routes differ, so every search becomes two on the local host,
 which no longer share their work. That is not confirmed by an experiment. Moving one of a host's shards should have the same effect. The slower the transfer, the longer it lasts, and an overloaded sender slows it further.
 
-Not built: group shards by their routes at the gateway's own site, and keep of the other sites only the hosts that have the whole group. Or list a new host's shards only once it has them all.
+| Option | Verdict |
+|---|---|
+| Group by the routes at the gateway's own site | It does not help a replaced host in a cluster of one site. And where another site divides its shards differently, no host there has the whole group |
+| The coordinator lists a new host only once it has all its shards | It hides a replica that may be the last one that a gateway reaches, and does not help a move |
+| **Merge two groups if the preferred hosts of one all hold the other** | Chosen. Every search goes to one of those hosts anyway. With equal replica counts nothing merges, so overlapping hosts keep their shares |
+
+A merged group lacks the hosts that have only a part, so a failure or a stall restarts the read with the parts, which the next second's reads use too. Walks had the same fault, because
+one small host in a group ended them, and use the same merged groups.
 
 ## Pacing
 

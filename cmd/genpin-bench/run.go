@@ -69,11 +69,13 @@ func newRunCommand() *cobra.Command {
 	flags.StringVar(&options.ConfigPath, "config", "", "cluster file of a running, new cluster with initial_load, instead of a local one")
 	flags.StringSliceVar(&options.WorkerAddresses, "workers", nil, "host:port of every worker, the same on each")
 	flags.IntVar(&options.WorkerIndex, "worker-index", 0, "this worker's index in --workers")
+	flags.StringVar(&options.Site, "site", "", "the site of this worker's machine, under which its reads are reported")
 	cobra.CheckErr(command.MarkFlagRequired("profile"))
 	for _, name := range []string{"data-directory", "keep-data", "server-cpus", "busy-threads"} {
 		command.MarkFlagsMutuallyExclusive("config", name)
 	}
 	command.MarkFlagsMutuallyExclusive("faults", "control")
+	command.MarkFlagsMutuallyExclusive("faults", "site")
 	return command
 }
 

@@ -15,14 +15,20 @@ tests:
         alertname: GenpinStale
         exp_alerts:
           - exp_labels: {severity: critical, instance: stale}
-            exp_annotations: {summary: stale serves a generation of staleness 90 s}
+            exp_annotations:
+              summary: stale serves a generation of staleness 90 s
+              description: "The line `held back` of `genpin status` has the cause. Without that line, check that the gateway reaches the coordinators."
           - exp_labels: {severity: critical, instance: unknown}
-            exp_annotations: {summary: unknown serves a generation of staleness NaN s}
+            exp_annotations:
+              summary: unknown serves a generation of staleness NaN s
+              description: "The line `held back` of `genpin status` has the cause. Without that line, check that the gateway reaches the coordinators."
       - eval_time: 3m
         alertname: GenpinReadErrors
         exp_alerts:
           - exp_labels: {severity: critical, reason: STORE_UNAVAILABLE, store: graph}
-            exp_annotations: {summary: Over 0.1% of reads fail with STORE_UNAVAILABLE graph}
+            exp_annotations:
+              summary: Over 0.1% of reads fail with STORE_UNAVAILABLE graph
+              description: "Look the reason up in docs/api.md, and run `genpin status`."
   - interval: 10s
     input_series:
       - {series: 'genpin_coordinator_source_lag_seconds{stream="current"}', values: 0.1x20}
@@ -36,7 +42,9 @@ tests:
         alertname: GenpinSourceLagging
         exp_alerts:
           - exp_labels: {severity: critical, stream: stopped}
-            exp_annotations: {summary: "Stream stopped lags behind its source, so reads of its data fail"}
+            exp_annotations:
+              summary: "Stream stopped lags behind its source, so reads of its data fail"
+              description: "Repair its producer. If the source is retired, run `genpin stream delete`."
   - interval: 1m
     input_series:
       # With a checkpoint interval of 24 h, a failed backup is repeated after 144 minutes.
@@ -50,7 +58,9 @@ tests:
         alertname: GenpinBackupsFailing
         exp_alerts:
           - exp_labels: {severity: warning, instance: failing, shard: "0"}
-            exp_annotations: {summary: "failing cannot write backups of shard 0, so the archive is not trimmed"}
+            exp_annotations:
+              summary: "failing cannot write backups of shard 0, so the archive is not trimmed"
+              description: "Two consecutive backups have failed. The host's log has the cause."
   - interval: 1m
     input_series:
       - {series: 'genpin_outbox_is_recovering{instance="outbox-0", group="sequencer"}', values: 0x10}
@@ -63,9 +73,13 @@ tests:
         alertname: GenpinMemberRecovering
         exp_alerts:
           - exp_labels: {severity: warning, instance: outbox-0}
-            exp_annotations: {summary: "outbox-0 is still recovering, so its Raft group has one member fewer"}
+            exp_annotations:
+              summary: "outbox-0 is still recovering, so its Raft group has one member fewer"
+              description: "`genpin status` names the member that it waits for, or its disk problem. A long copy of a log needs no action."
           - exp_labels: {severity: warning, instance: coordinator-0}
-            exp_annotations: {summary: "coordinator-0 is still recovering, so its Raft group has one member fewer"}
+            exp_annotations:
+              summary: "coordinator-0 is still recovering, so its Raft group has one member fewer"
+              description: "`genpin status` names the member that it waits for, or its disk problem. A long copy of a log needs no action."
   - interval: 1m
     input_series:
       # The members are not scraped yet until minute 2, and all are down from minute 5 on.
@@ -83,18 +97,24 @@ tests:
         alertname: GenpinNoOutboxLeader
         exp_alerts:
           - exp_labels: {severity: critical, group: sequencer}
-            exp_annotations: {summary: "Outbox group sequencer has no leader; appends fail until it has one"}
+            exp_annotations:
+              summary: "Outbox group sequencer has no leader; appends fail until it has one"
+              description: "Start the members that `genpin status` names as down or awaited."
       - {eval_time: 6m, alertname: GenpinNoCoordinatorLeader}
       - eval_time: 6m10s
         alertname: GenpinNoCoordinatorLeader
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "The coordinator has no leader; default reads fail"}
+            exp_annotations:
+              summary: "The coordinator has no leader; default reads fail"
+              description: "Start the members that `genpin status` names as down or awaited."
       - eval_time: 6m10s
         alertname: GenpinNoOutboxLeader
         exp_alerts:
           - exp_labels: {severity: critical, group: sequencer}
-            exp_annotations: {summary: "Outbox group sequencer has no leader; appends fail until it has one"}
+            exp_annotations:
+              summary: "Outbox group sequencer has no leader; appends fail until it has one"
+              description: "Start the members that `genpin status` names as down or awaited."
   # A handover at the default scrape_interval: the former leaders are scraped at 1m, and their successors at 1m50s.
   - interval: 10s
     input_series:
@@ -115,7 +135,9 @@ tests:
         alertname: GenpinReadErrors
         exp_alerts:
           - exp_labels: {severity: critical, reason: STORE_UNAVAILABLE, store: graph}
-            exp_annotations: {summary: Over 0.1% of reads fail with STORE_UNAVAILABLE graph}
+            exp_annotations:
+              summary: Over 0.1% of reads fail with STORE_UNAVAILABLE graph
+              description: "Look the reason up in docs/api.md, and run `genpin status`."
   # Two nodes take turns to write in place of a stalled writer, until minute 13.
   - interval: 15s
     input_series:
@@ -126,7 +148,9 @@ tests:
         alertname: GenpinArchiveFailing
         exp_alerts: &archive_failing
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "The outbox cannot archive its log, so the log grows and a restore would lose it"}
+            exp_annotations:
+              summary: "The outbox cannot archive its log, so the log grows and a restore would lose it"
+              description: "Repair backup_url before the disks fill, or run `genpin backups mark` if it was replaced. The nodes that count failures log the cause."
       - {eval_time: 13m, alertname: GenpinArchiveFailing, exp_alerts: *archive_failing}
       - {eval_time: 17m, alertname: GenpinArchiveFailing}
   # One failure in every 90 s, at the default scrape_interval.
@@ -153,7 +177,9 @@ tests:
         alertname: GenpinInvalidItems
         exp_alerts:
           - exp_labels: {severity: warning, store: graph}
-            exp_annotations: {summary: "The graph store has 3 invalid items; `genpin invalid` lists their rows"}
+            exp_annotations:
+              summary: "The graph store has 3 invalid items; `genpin invalid` lists their rows"
+              description: "Correct or delete those rows in the source."
       - {eval_time: 4m, alertname: GenpinInvalidItems}
   # The alert precedes the deadline, and ends with the round.
   - interval: 1m
@@ -166,7 +192,9 @@ tests:
         alertname: GenpinErasureLate
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "Deleted values have been kept for 85% of erasure_deadline; `genpin status` names what holds them"}
+            exp_annotations:
+              summary: "Deleted values have been kept for 85% of erasure_deadline; `genpin status` names what holds them"
+              description: "Repair or end what `genpin status` lists under ERASURE WAITS FOR."
       - {eval_time: 2m, alertname: GenpinErasureLate}
   # The test's clock starts at 0, and 30 days are 2,592,000 s.
   - interval: 1m
@@ -178,7 +206,9 @@ tests:
         alertname: GenpinCertificateExpiring
         exp_alerts:
           - exp_labels: {severity: warning, instance: gateway-0}
-            exp_annotations: {summary: "The certificate of gateway-0 is invalid or expires within 30 days; run `genpin certificates`"}
+            exp_annotations:
+              summary: "The certificate of gateway-0 is invalid or expires within 30 days; run `genpin certificates`"
+              description: "Copy the node's new certificate to it. It needs no restart."
   # The gateway of a site that is cut off has no say.
   - interval: 1m
     input_series:
@@ -192,9 +222,13 @@ tests:
         alertname: GenpinSiteLossNotSurvivable
         exp_alerts:
           - exp_labels: {severity: warning, site: west}
-            exp_annotations: {summary: "The cluster would stop without site west; `genpin status` says why"}
+            exp_annotations:
+              summary: "The cluster would stop without site west; `genpin status` says why"
+              description: "Repair the nodes that `genpin status` names, or run `genpin site rebuild` for a lost site."
       - eval_time: 3m
         alertname: GenpinSiteLagging
         exp_alerts:
           - exp_labels: {severity: warning, site: east}
-            exp_annotations: {summary: "Site east is 180 s behind, so its reads go to other sites or fail"}
+            exp_annotations:
+              summary: "Site east is 180 s behind, so its reads go to other sites or fail"
+              description: "Repair the site's links or hosts, or run `genpin site rebuild` if it is lost."

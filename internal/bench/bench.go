@@ -59,6 +59,8 @@ type Options struct {
 	// WorkerAddresses has the address of every worker, or is empty for a single one.
 	WorkerAddresses []string
 	WorkerIndex     int
+	// Site names the site of this worker's machine, under which its reads are reported. All workers set it, or none.
+	Site string
 
 	// ProfiledNodes write a CPU profile of each step to ProfileDirectory.
 	ProfiledNodes    []string
@@ -169,7 +171,7 @@ func (r *run) joinWorkers(ctx context.Context) (err error) {
 	options := &r.options
 	workload := *options.Profile
 	workload.VectorSet = nil // the path may differ between machines
-	fingerprint := fmt.Sprintf("%s %v %v %v %+v", r.Config.ClusterID, options.WorkerAddresses, options.Duration, options.IsControl, workload)
+	fingerprint := fmt.Sprintf("%s %q %v %v %v %+v", r.Config.ClusterID, r.siteNames, options.WorkerAddresses, options.Duration, options.IsControl, workload)
 	if r.mesh, err = mesh.Connect(ctx, options.WorkerAddresses, options.WorkerIndex, fingerprint); err != nil {
 		return err
 	}

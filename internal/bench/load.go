@@ -72,12 +72,15 @@ func (r *run) appendInitialData(ctx context.Context, stallTimer *time.Timer) err
 	p, workerCount := r.options.Profile, r.options.getWorkerCount()
 	blockCount := (p.CustomerCount + p.DocumentCount + loadBlockSize - 1) / loadBlockSize
 	// The outbox is the limit, so all workers together need only enough streams to keep every partition busy.
+	// Each worker has equally many on each partition, because the busiest outbox set ends the load.
 	streamCount := min(runtime.GOMAXPROCS(0), max(maxLoadStreamCount/workerCount, 3))
+	partitionCount := r.Config.Outbox.PartitionCount
+	streamCount = (streamCount + partitionCount - 1) / partitionCount * partitionCount
 	var takenCount, lastLogTime atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for stream := range streamCount {
 		group.Go(func() error {
-			producer, err := r.openProducer(ctx, r.Client, "load", r.options.WorkerIndex*(maxLoadStreamCount+1)+stream)
+			producer, err := r.openProducer(ctx, r.Client, fmt.Sprint("load-", r.options.WorkerIndex), stream)
 			if err != nil {
 				return err
 			}

@@ -230,7 +230,7 @@ func (r *reader) recordOutcome(outcome Outcome, session *session, scheduledAt, s
 		(*observer)(outcome)
 	}
 	now := scheduledAt + outcome.Latency
-	measured := measuredRead{read: &outcome.Read, scheduledAt: scheduledAt, sentAt: sentAt, endedAt: now}
+	measured := measuredRead{read: &outcome.Read, site: r.run.Sites[outcome.Read.Site], scheduledAt: scheduledAt, sentAt: sentAt, endedAt: now}
 	if outcome.Err != nil {
 		r.recorder.recordRead(measured, outcome.Err, r.isExpected(outcome))
 		return
@@ -307,7 +307,7 @@ func (s *session) advance(answer *check.Answer) {
 }
 
 func (r *reader) sendControlRead(ctx context.Context, read Read, scheduledAt, sentAt time.Duration) {
-	measured := measuredRead{read: &read, scheduledAt: scheduledAt, sentAt: sentAt}
+	measured := measuredRead{read: &read, site: r.run.Sites[read.Site], scheduledAt: scheduledAt, sentAt: sentAt}
 	select {
 	case r.controlPermits <- struct{}{}:
 	default:

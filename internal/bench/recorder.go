@@ -38,6 +38,7 @@ func newRecorder(startTime time.Duration, siteCount int) *recorder {
 // measuredRead is a read of the load that has ended. Its times are on the run's clock.
 type measuredRead struct {
 	read                         *Read
+	site                         *Site
 	scheduledAt, sentAt, endedAt time.Duration
 	// isStale is set for an answer without a lease whose staleness is unknown or above stats.MaxAvailableStaleness.
 	isStale bool
@@ -59,9 +60,9 @@ func (r *recorder) recordRead(measured measuredRead, err error, isExpected bool)
 	interval.Reads.Add(latency)
 	isLocal := measured.read.Lease.Generation != 0 || measured.read.MaxStaleness > 0
 	if isLocal && len(r.siteReads) > 1 {
-		interval.GetLocalReads(measured.read.Site).Add(latency)
+		interval.GetLocalReads(measured.site.nameIndex).Add(latency)
 	}
-	r.siteReads[measured.read.Site].Add(offset, latency, isLocal, measured.isStale)
+	r.siteReads[measured.site.nameIndex].Add(offset, latency, isLocal, measured.isStale)
 }
 
 func (r *recorder) endGapLocked(now time.Duration) {
@@ -84,12 +85,14 @@ func (r *recorder) recordPageError(now time.Duration, err error, isExpected bool
 	r.addErrorLocked(r.timeline.GetInterval(now-r.startTime), err, isExpected)
 }
 
-func (r *recorder) recordTransaction(scheduledAt time.Duration, eventCount int, err error) {
+func (r *recorder) recordTransaction(scheduledAt, latency time.Duration, eventCount int, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if interval := r.timeline.GetInterval(scheduledAt - r.startTime); err == nil {
 		interval.EventCount += eventCount
+		interval.Appends.Add(latency)
 	} else {
+		interval.Appends.Add(stats.Infinite)
 		interval.Visibility.Add(stats.Infinite)
 		r.addErrorLocked(interval, err, false)
 	}

@@ -31,7 +31,7 @@ type workerResult struct {
 	GeneratorCPU      time.Duration
 	StealTime         time.Duration
 	Failures          []string
-	// SiteReads is by index in Step.Sites, and ClientLinkBytes by receiving site.
+	// SiteReads is by index in target.siteNames, and ClientLinkBytes by receiving site.
 	SiteReads       []stats.SiteReads
 	ClientLinkBytes map[string]float64
 	// Only worker 0 sets these.
@@ -54,14 +54,59 @@ type Second struct {
 	ErrorCount          int     `json:"error_count"`
 	ReadP99Ms           float64 `json:"read_p99_ms"`
 	SlowestReadMs       float64 `json:"slowest_read_ms"`
+	SlowestAppendMs     float64 `json:"slowest_append_ms"`
 	SlowestVisibilityMs float64 `json:"slowest_visibility_ms"`
+	UnavailableSeconds  float64 `json:"unavailable_seconds"`
 	ScheduleLagP99Ms    float64 `json:"schedule_lag_p99_ms"`
-	// LocalReadP99Ms has a value for each site, in the order of the cluster file.
+	// LocalReadP99Ms has a value for each site, in the order of their names.
 	LocalReadP99Ms []float64 `json:"local_read_p99_ms,omitempty"`
 }
 
-// Result is the outcome of one step. docs/benchmarks.md describes every field. The long fields come first,
-// so that the end of a line has the main figures.
+// Result is the outcome of one step. The long fields come first, so that the end of a line has the main figures. An
+// error is an infinite latency, which is printed as 1000000000. Quantiles are at most 1.6% too high. By their JSON
+// names, the fields are:
+//
+//   - reads_per_second, events_per_second: Answered reads and acknowledged events. Further pages of a walk are checked
+//     but not counted.
+//   - read_p50_ms, read_p99_ms, read_p999_ms, slowest_read_ms: Read latency; the last is that of the slowest answered
+//     read.
+//   - local_read_p99_ms, default_read_p99_ms: Of the leased and max_staleness reads, and of the others, at the worst
+//     site. sites has each site's.
+//   - append_p99_ms, slowest_append_ms: From a transaction's scheduled time until its receipt.
+//   - visibility_p50_ms, visibility_p99_ms: From a transaction's scheduled time until its worker sees its generation
+//     published, at every site.
+//   - unavailable_seconds: For each 100 ms, the share of the reads that failed, took over 250 ms, or had no lease and
+//     were over 1 s stale, times 0.1 s. The sum over the worst scenario, or over the run.
+//   - bytes_between_sites_per_second, log_bytes_per_second, log_copies_per_site: What nodes and clients sent over
+//     emulated_links; the growth of the outbox's log; the most that one site received, as a multiple of that.
+//   - error_count, warm_up_error_count, errors: Failed reads, pages and transactions; errors groups both counts by
+//     reason.
+//   - unexpected_error_count, figures: Errors that no fault schedule expected, and the schedule's own measurements.
+//   - longest_read_gap_ms: The longest time in which one worker got no answer.
+//   - cpu_us_per_read, server_cores: CPU time of all server processes, writes included, from their /metrics.
+//   - steal_cores: CPU time that the machine's host withheld; with several workers, the highest of their machines.
+//     Report it with every latency.
+//   - peak_rss_bytes: The highest sum of their resident memory, sampled every 5 s.
+//   - store_rss_bytes, store_disk_bytes, live_data_bytes, history_bytes: The highest sums over the store hosts of their
+//     resident memory, their files, and their newest and superseded versions.
+//   - usage_by_role, usage_by_host, usage_by_node: Mean cores, and the sum of each process's peak resident memory. The
+//     last two need --details.
+//   - answer_bytes_per_read, repeated_read_count: The bytes of responses that the clients received, further pages
+//     included, and the reads that they repeated for a missing body.
+//   - generator_cores, schedule_lag_p99_ms, is_valid: CPU of genpin-bench, and how late it sent reads. Above 5 ms the
+//     generator lacks CPU, and the run is invalid. With CAP_SYS_NICE, its sending thread has priority over the servers.
+//   - round_trip_p99_ms: With --config: TCP handshakes from the workers to random nodes during the measurement.
+//   - load_seconds: The initial load, until every replica has applied it.
+//   - checked_read_count: Answers compared with the model, including warm-up, pages and the read-back.
+//   - unchecked_read_count: Answers that could not be compared, because receipts were missing, or their generation had
+//     left the retention window over 45 s earlier.
+//   - brute_force_read_count, read_back_count: The answers that were compared with a search of all documents, and the
+//     items read back after the load.
+//   - recall, recall_p05: With recall in the profile: the mean and the 5th percentile of the share of the exact top 20,
+//     in the answers that were compared by brute force.
+//   - violation_count, violations_by_promise, violations: Broken promises; the last describes up to 20.
+//   - timeline: With --details, for each second, by scheduled time: unix_time, counts, p99, slowest read, slowest
+//     visibility, the generator's lag and each site's local p99.
 type Result struct {
 	Timeline    []Second                `json:"timeline,omitempty"`
 	UsageByNode map[string]Usage        `json:"usage_by_node,omitempty"`
@@ -97,6 +142,8 @@ type Result struct {
 	LocalReadP99Ms       float64 `json:"local_read_p99_ms"`
 	DefaultReadP99Ms     float64 `json:"default_read_p99_ms"`
 	UnavailableSeconds   float64 `json:"unavailable_seconds"`
+	AppendP99Ms          float64 `json:"append_p99_ms"`
+	SlowestAppendMs      float64 `json:"slowest_append_ms"`
 	VisibilityP50Ms      float64 `json:"visibility_p50_ms"`
 	VisibilityP99Ms      float64 `json:"visibility_p99_ms"`
 	ErrorCount           int     `json:"error_count"`
@@ -163,6 +210,7 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 	result.ReadsPerSecond, result.EventsPerSecond = round(float64(total.Reads.GetFiniteCount())/seconds), round(float64(total.EventCount)/seconds)
 	result.ReadP50Ms, result.ReadP99Ms, result.ReadP999Ms = getQuantileMs(&total.Reads, 0.5), getQuantileMs(&total.Reads, 0.99), getQuantileMs(&total.Reads, 0.999)
 	result.VisibilityP50Ms, result.VisibilityP99Ms = getQuantileMs(&total.Visibility, 0.5), getQuantileMs(&total.Visibility, 0.99)
+	result.AppendP99Ms, result.SlowestAppendMs = getQuantileMs(&total.Appends, 0.99), stats.ToMilliseconds(total.Appends.Max)
 	result.SlowestReadMs, result.LongestReadGapMs = stats.ToMilliseconds(total.Reads.Max), stats.ToMilliseconds(total.LongestReadGap)
 	result.ErrorCount, result.UnexpectedErrorCount, result.WarmUpErrorCount = total.ErrorCount, total.UnexpectedErrorCount, timeline.WarmUp.ErrorCount
 	result.ScheduleLagP99Ms, result.RoundTripP99Ms = getQuantileMs(&total.ScheduleLag, 0.99), getQuantileMs(&roundTrips, 0.99)
@@ -170,11 +218,11 @@ func (s *Step) buildResult(shares []*workerResult) *Result {
 	result.GeneratorCores = round(generatorCPU.Seconds() / seconds)
 	result.IsValid = total.ScheduleLag.GetQuantile(0.99) <= maxScheduleLag
 	result.addRecall(shares)
-	s.addSiteFigures(result, shares)
-	s.addUsage(result, first, total.Reads.GetFiniteCount())
 	if options.HasDetails {
 		result.Timeline = describeSeconds(&timeline, first.StartTime)
 	}
+	s.addSiteFigures(result, shares)
+	s.addUsage(result, first, total.Reads.GetFiniteCount())
 	return result
 }
 
@@ -231,7 +279,7 @@ func describeSeconds(timeline *stats.Timeline, startTime time.Time) (seconds []S
 			UnixTime:  round(float64(startTime.UnixMilli())/1000 + float64(i)),
 			ReadCount: interval.Reads.GetFiniteCount(), EventCount: interval.EventCount, ErrorCount: interval.ErrorCount,
 			ReadP99Ms: getQuantileMs(&interval.Reads, 0.99), SlowestReadMs: stats.ToMilliseconds(interval.Reads.Max),
-			SlowestVisibilityMs: getQuantileMs(&interval.Visibility, 1),
+			SlowestAppendMs: stats.ToMilliseconds(interval.Appends.Max), SlowestVisibilityMs: getQuantileMs(&interval.Visibility, 1),
 		})
 	}
 	return seconds

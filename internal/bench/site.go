@@ -2,19 +2,23 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"net"
+	"slices"
 	"sync/atomic"
 
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/fault"
 )
 
-// Site is the applications at one site. Without emulated links there is one, whose Name is "".
+// Site is the applications at one site. Without emulated links or Options.Site there is one, whose Name is "".
 type Site struct {
 	Name string
 	// Network emulates the links of the site's clients, and holds their partitions. It is nil without emulated links.
 	Network *fault.Injector
 
+	// nameIndex is the index of Name in target.siteNames, by which measurements are kept.
+	nameIndex int
 	// options list the gateways and outbox nodes of every site.
 	options client.Options
 	// client sends the site's appends, and watches the publications.
@@ -24,14 +28,29 @@ type Site struct {
 	openedReadClients []readClient
 }
 
-// openSites creates the Sites of the cluster, without their read clients.
-func (t *target) openSites() (err error) {
-	if len(t.Config.EmulatedLinks) == 0 {
+// openSites creates the Sites of this worker, without their read clients: ownSite, or if that is "", every site that
+// emulated links connect.
+func (t *target) openSites(ownSite string) (err error) {
+	isEmulated := len(t.Config.EmulatedLinks) > 0
+	if !isEmulated && ownSite == "" {
+		t.siteNames = []string{""}
 		t.Sites = []*Site{{options: t.ClientOptions, client: t.Client}}
 		return nil
 	}
-	for _, name := range t.Config.ListSites() {
-		site := &Site{Name: name, Network: fault.NewInjector(nil), options: t.ClientOptions}
+	t.siteNames = t.Config.ListSites()
+	if ownSite != "" && !slices.Contains(t.siteNames, ownSite) {
+		return fmt.Errorf("the worker's site is %q: expected one of the cluster's sites %q", ownSite, t.siteNames)
+	}
+	for index, name := range t.siteNames {
+		if ownSite != "" && name != ownSite {
+			continue
+		}
+		site := &Site{Name: name, nameIndex: index, options: t.ClientOptions, client: t.Client}
+		t.Sites = append(t.Sites, site)
+		if !isEmulated {
+			continue
+		}
+		site.Network = fault.NewInjector(nil)
 		site.Network.EmulateLinks(name, t.Config.EmulatedLinks)
 		site.options.Dial = func(ctx context.Context, address string) (net.Conn, error) { return t.dialFrom(ctx, site, address) }
 		if site.client, err = client.New(site.options); err != nil {
@@ -41,7 +60,6 @@ func (t *target) openSites() (err error) {
 			site.Network.Close()
 			return site.client.Close()
 		})
-		t.Sites = append(t.Sites, site)
 	}
 	return nil
 }

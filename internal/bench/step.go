@@ -101,7 +101,7 @@ func (r *run) runStep(ctx context.Context, index int, rate float64) (*Result, er
 func (s *Step) generateLoad(ctx context.Context) error {
 	r, p := s.run, s.run.options.Profile
 	startTime := r.getTime()
-	s.recorder = newRecorder(startTime+p.WarmUp, len(r.Sites))
+	s.recorder = newRecorder(startTime+p.WarmUp, len(r.siteNames))
 	s.reader.recorder = s.recorder
 	var endTime atomic.Int64
 	endTime.Store(math.MaxInt64)

@@ -34,8 +34,9 @@ type target struct {
 	// ClientOptions are those of Client.
 	ClientOptions client.Options
 
-	// Sites send the load.
-	Sites []*Site
+	// Sites send this worker's load. siteNames has the sites of all workers.
+	Sites     []*Site
+	siteNames []string
 
 	readInterface string
 	// clientMutex guards the openedReadClients of Sites.
@@ -66,7 +67,7 @@ func openTarget(ctx context.Context, options Options, fail context.CancelCauseFu
 		}
 	}
 	if err == nil {
-		err = t.connectClients(options.Profile.ClientCount)
+		err = t.connectClients(options.Site, options.Profile.ClientCount)
 	}
 	if err != nil {
 		return nil, errors.Join(err, t.close())
@@ -119,7 +120,7 @@ func (t *target) startLocalCluster(ctx context.Context, options Options, fail co
 }
 
 // connectClients authenticates as an application does: with the cluster's authority and a bearer token.
-func (t *target) connectClients(readClientCount int) error {
+func (t *target) connectClients(ownSite string, readClientCount int) error {
 	options := client.Options{Gateways: cluster.ListAddresses(t.Config.Gateways)}
 	options.Dial = t.Platform.Dial
 	t.httpScheme = "http"
@@ -141,7 +142,7 @@ func (t *target) connectClients(readClientCount int) error {
 		return err
 	}
 	t.cleanups = append(t.cleanups, t.Client.Close)
-	if err := t.openSites(); err != nil {
+	if err := t.openSites(ownSite); err != nil {
 		return err
 	}
 	return t.SetReadClientCount(readClientCount)

@@ -137,14 +137,15 @@ func (w *writer) generateWrites(ctx context.Context, streams []int, pace pacer, 
 	random := w.run.dataset.NewRandom(uint64(pace.random), 0)
 	pace.run(startTime, func(scheduledAt time.Duration) {
 		if failure != nil {
-			recorder.recordTransaction(scheduledAt, 0, failure)
+			recorder.recordTransaction(scheduledAt, 0, 0, failure)
 			return
 		}
 		i := streams[random.IntN(len(streams))]
 		failure = w.submitTransaction(ctx, w.producers[i], w.firstStream+i, func(eventCount int, generation uint64, err error) {
-			if recorder.recordTransaction(scheduledAt, eventCount, err); err == nil {
+			latency := w.run.getTime() - scheduledAt
+			if recorder.recordTransaction(scheduledAt, latency, eventCount, err); err == nil {
 				if observer := w.observer.Load(); observer != nil {
-					(*observer)(i, w.run.getTime()-scheduledAt)
+					(*observer)(i, latency)
 				}
 				w.mutex.Lock()
 				defer w.mutex.Unlock()

@@ -48,7 +48,11 @@ func newAppendCommand() *cobra.Command {
 A file is checked first, so a bad line changes nothing; a pipe is saved up to the bad line.
 With --stream, a file whose last line is incomplete is saved up to that line, and the command fails.
 With --atomic, the whole input is one transaction, whatever its size. A pipe is then
-committed only if its last line is {"end":true}.`,
+committed only if its last line is {"end":true}. Ctrl-C cannot recall a commit that has been sent.
+
+The input is UTF-8, or UTF-16 with a byte order mark. A stream names one input, which may grow: input that begins
+differently is refused. After a failure the temporary stream stays, so that you can resume with --stream.
+Once it has started to save, the command retries through failovers, whatever --timeout.`,
 		Example: `  echo '{"put_node": {"id": "customer-7", "type": "customer"}}' | genpin append
   genpin append changes-2027-01-09.jsonl --stream changes-2027-01-09
   genpin append scores.jsonl --atomic

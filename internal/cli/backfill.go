@@ -38,7 +38,8 @@ func newBackfillCommand() *cobra.Command {
 		Short: "Load bulk data into one store without delaying live events",
 		Long: `Stage the events of a JSON Lines file ("-" for standard input) and finish the backfill.
 A pipe finishes it only if its last line is {"end":true}.
-Repeat the command to resume after an interruption.
+Repeat the command to resume after an interruption. An idle backfill expires after an hour,
+so pipe a slower export to the command.
 
 A backfill never overwrites a live change made after it began. If the source is live,
 run --begin first and export the file afterwards. A name identifies one export: it is

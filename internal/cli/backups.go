@@ -31,8 +31,7 @@ type markerState struct {
 }
 
 func newBackupsCommand() *cobra.Command {
-	var configPath string
-	var contacts []string
+	var flags operatorFlags
 	mark := &cobra.Command{
 		Use:   "mark --config FILE",
 		Short: "Make a new or emptied backup_url the cluster's backup location",
@@ -42,21 +41,18 @@ If a mount is missing, mount it instead. The command refuses while an outbox nod
 read its location.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			config, err := cluster.Load(configPath)
+			config, err := cluster.Load(flags.configPath)
 			if err != nil {
 				return err
 			}
-			state, err := markBackupLocation(command.Context(), config, trimElements(contacts)...)
+			state, err := markBackupLocation(command.Context(), config, trimElements(flags.contacts)...)
 			if err != nil {
 				return err
 			}
 			return printResult(command, state, writeMarkerState)
 		},
 	}
-	mark.Flags().StringVar(&configPath, "config", "",
-		"cluster file; with TLS, its tls_directory must have the operator certificate")
-	mark.Flags().StringSliceVar(&contacts, "contact", nil, contactUsage)
-	requireFlags(mark, "config")
+	flags.addTo(mark)
 	command := newParentCommand("backups", "Manage the backup location")
 	command.AddCommand(mark)
 	return command

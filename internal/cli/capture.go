@@ -83,7 +83,19 @@ func newKafkaCaptureCommand() *cobra.Command {
 Debezium's transactions become visible whole. A restart continues after the last saved record.
 
 $` + kafka.UserVariable + ` and $` + kafka.PasswordVariable + ` are the credentials for SASL.
-$` + kafka.RegistryURLVariable + ` is the schema registry for Avro, such as https://USER:PASSWORD@HOST:PORT.`,
+$` + kafka.RegistryURLVariable + ` is the schema registry for Avro, such as https://USER:PASSWORD@HOST:PORT.
+
+A key is an object, or for one column a text or a scalar, but not binary. A field that a record lacks is null.
+Avro, and JSON with Kafka Connect's schema, give the types and texts of the matching PostgreSQL columns, except that arrays
+and structs are JSON, booleans are true and false, bit strings are bytes, timetz is in UTC, and ids and labels keep the
+padding of char(n) and the case of citext. In other JSON, a number gives float64, and Debezium's dates are numbers.
+With on_invalid: omit, a record that cannot be decoded deletes the items of its key.
+
+For Debezium, the mapping can name a table's topic, and the transaction_topic (default: TOPIC_PREFIX.transaction).
+A table whose topic does not exist counts as empty. An open Kafka transaction counts as lag.
+
+Capture needs about 24 bytes of memory for each item of a backlog or row of a snapshot. With --replace-existing-items,
+a new stream reads the topics as one transaction, and deletes the items that no record gives.`,
 		Example: "  genpin capture kafka mapping.yaml --brokers kafka-1:9092,kafka-2:9092 --open",
 	}, func(file *mapping.File) (capture.Source, error) {
 		config.User = os.Getenv(kafka.UserVariable)
@@ -100,5 +112,7 @@ $` + kafka.RegistryURLVariable + ` is the schema registry for Avro, such as http
 		"the PEM `FILE` with a client certificate; implies --kafka-tls")
 	flags.StringVar(&config.KeyFile, "kafka-key", "", "the PEM `FILE` with the key of --kafka-certificate")
 	flags.StringVar(&config.Mechanism, "kafka-sasl", "", "the SASL `MECHANISM`: plain, scram-sha-256 or scram-sha-512")
+	flags.StringSliceVar(&config.SkippedRanges, "skip-bad-records", nil,
+		"continue after the bad records without a usable key up to `TOPIC:PARTITION:OFFSET`; their items keep their values")
 	return command
 }

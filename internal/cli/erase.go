@@ -19,7 +19,9 @@ func newEraseCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{
 		Use:   "erase ID...",
 		Short: "Delete the features, node, edges, unique keys and own documents of entities, in one transaction",
-		Args:  cobra.MinimumNArgs(1),
+		Long: `Delete the features, node, edges, unique keys and own documents of entities, in one transaction.
+--timeout does not limit the scan of the graph that precedes it. --wait needs the scope admin, and interrupting it stops nothing.`,
+		Args: cobra.MinimumNArgs(1),
 	}, func(invocation *invocation) error {
 		if shouldWait {
 			// Status needs another scope than the erasure, and the wait must not fail for that afterwards.

@@ -18,7 +18,18 @@ func newExportCommand() *cobra.Command {
 		Use:   "export DIRECTORY",
 		Short: "Write all three stores at one generation to Parquet",
 		Long: `Write the features, the graph and the documents of one generation to a new directory or s3:// URL.
-The export is complete once it has the file ` + export.ManifestName + `.`,
+The export is complete once it has the file ` + export.ManifestName + `, with the generation and the row counts.
+It fails if a followed source lagged at that generation, or if it is too slow to finish without delaying publication.
+
+  features/GROUP  entity_id (with a leading _ if a feature has that name) and the features; a missing one is null
+  nodes           id, type, properties as JSON
+  edges           source_id, type, target_id, properties; their nodes may not exist
+  keys            name, value, entity_id
+  documents       id, owner_id, text, labels, properties, vector
+  vectors/NAME    id, owner_id, text_sha256, vector
+  invalid         store, item, row, column and cause of each invalid item, which its own table lacks
+
+GROUP and NAME are percent-encoded. A table without rows has no directory.`,
 		Example: `  genpin export /data/2027-01-09
   genpin export 's3://exports/campaign?region=eu-west-1' --snapshot campaign`,
 		Args: cobra.ExactArgs(1),

@@ -32,7 +32,23 @@ func newLoadCommand() *cobra.Command {
 		Long: `Load the rows of files, directories or s3:// URLs. Every row is checked first, so a bad one changes nothing.
 Repeat the command to continue after an interruption.
 
-With --replace, the feature group or the mapping's documents become exactly the files, in one generation.`,
+With --replace, the feature group or the mapping's documents become exactly the files, in one generation.
+A document is deleted if the files lack it and its id fits a template, with any text in the placeholders. One that another
+producer writes during the load can stay. The load is refused if another table's template begins with the same prefix.
+
+An S3 URL has the options and credentials of backup_url. The same rows give the same values in every format:
+
+  Types       Digits with a leading zero or +, or beyond int64, are text. NaN or #N/A among numbers is an error, and for
+              a new feature so is any text. A mapping with on_invalid marks or omits a bad value instead of failing.
+              An id column with an exponent (1e+05), or with floats from 2^53 (2^24 for float32), is an error.
+  CSV         It needs a header; a column without a name is ignored. An empty cell is null. The delimiter is a comma,
+              semicolon, tab or |. With semicolons, 0,5 is a number. Lists and vectors are JSON. Times stay as written.
+  JSON Lines  One object on each line. Like CSV, it is UTF-8 or UTF-16, may be compressed with gzip, and has rows of at
+              most 64 MiB.
+  Parquet     A struct's field is the column struct.field. Dates and times get PostgreSQL's text form. Maps, bytes and
+              nested lists cannot be mapped.
+  Directory   Names that begin with _ or . are skipped, and month=7/ gives a column. A Delta or Hudi table, and the
+              output of an unfinished Spark job, are refused.`,
 		Example: `  genpin load scores.parquet --group churn --id 'customer-{id}' --replace
   genpin load 's3://exports/articles?region=eu-west-1' --mapping mapping.yaml --table articles`,
 		Args: cobra.MinimumNArgs(1),
@@ -82,13 +98,16 @@ func (f loadFlags) loadTable() (*mapping.Table, error) {
 	for _, table := range file.Tables {
 		names = append(names, table.Name.Value)
 	}
-	selected := slices.DeleteFunc(file.Tables, func(table *mapping.Table) bool {
+	selected := slices.DeleteFunc(slices.Clone(file.Tables), func(table *mapping.Table) bool {
 		return f.tableName != "" && table.Name.Value != f.tableName && table.String() != f.tableName
 	})
 	if len(selected) != 1 {
 		return nil, fmt.Errorf("--table is %q, expected the name of exactly one table of %s: %q", f.tableName, f.mappingPath, names)
 	}
-	return selected[0], nil
+	if f.isReplacement {
+		err = file.CheckDocumentReplacement(selected[0])
+	}
+	return selected[0], err
 }
 
 // newGroupMapping returns the mapping that --group and --id stand for.

@@ -16,7 +16,17 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 )
 
-const contactUsage = "gRPC addresses of nodes to ask, if none of the cluster file's is left"
+// operatorFlags are those of the commands that call the nodes' internal services.
+type operatorFlags struct {
+	configPath string
+	contacts   []string
+}
+
+func (f *operatorFlags) addTo(command *cobra.Command) {
+	command.Flags().StringVar(&f.configPath, "config", "", "cluster file; with TLS, its tls_directory must have the operator certificate")
+	command.Flags().StringSliceVar(&f.contacts, "contact", nil, "gRPC addresses of nodes to ask, if none of the cluster file's is left")
+	requireFlags(command, "config")
+}
 
 // memberRow is one node in the result of every member command.
 type memberRow struct {
@@ -38,8 +48,7 @@ type memberResult struct {
 
 // memberOptions has the flags of the member commands.
 type memberOptions struct {
-	configPath string
-	contacts   []string
+	operatorFlags
 	timeout    time.Duration
 	skipsWait  bool
 	isObserver bool
@@ -55,6 +64,10 @@ type memberPlan struct {
 
 func newMemberCommand() *cobra.Command {
 	parent := newParentCommand("member", "List, add, remove or replace outbox nodes, coordinators and gateways while the cluster serves")
+	parent.Long = parent.Short + `.
+A group needs a leader for a change. A recorded change continues after --timeout. A new address needs a new name.
+The flags of a new member default to its entry in FILE.
+Adding a member that is leaving cancels its removal.`
 	list, _ := newMemberSubcommand(&cobra.Command{Use: "list --config FILE", Short: "List the members", Args: cobra.NoArgs}, nil)
 	add, addOptions := newMemberSubcommand(&cobra.Command{
 		Use:   "add NAME --role ROLE --address HOST:PORT --config FILE",
@@ -94,14 +107,12 @@ type memberPlanner func(options *memberOptions, config *cluster.Config, members 
 // newMemberSubcommand completes a command that makes the change of plan, if that is set, and prints the members.
 func newMemberSubcommand(command *cobra.Command, plan memberPlanner) (*cobra.Command, *memberOptions) {
 	options := &memberOptions{}
+	options.addTo(command)
 	flags := command.Flags()
-	flags.StringVar(&options.configPath, "config", "", "cluster file; with TLS, its tls_directory must have the operator certificate")
-	flags.StringSliceVar(&options.contacts, "contact", nil, contactUsage)
 	flags.DurationVar(&options.timeout, "timeout", 10*time.Minute, "timeout of the whole command")
 	if plan != nil {
 		flags.BoolVar(&options.skipsWait, "no-wait", false, "return once the change is recorded")
 	}
-	requireFlags(command, "config")
 	command.RunE = func(command *cobra.Command, names []string) error {
 		if options.timeout <= 0 {
 			return fmt.Errorf("--timeout %v must be positive", options.timeout)
@@ -113,6 +124,7 @@ func newMemberSubcommand(command *cobra.Command, plan memberPlanner) (*cobra.Com
 			return err
 		}
 		defer dialer.Close()
+		dialer.AdoptFounders(ctx)
 		if plan != nil {
 			planned, err := plan(options, config, dialer.GetMembers(), names)
 			if err != nil {

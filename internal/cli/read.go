@@ -62,7 +62,11 @@ func newReadCommand() *cobra.Command {
 	command := newClientCommand(&cobra.Command{
 		Use:   "read [ID]",
 		Short: "Read features, a walk and documents from one generation",
-		Long:  "Read the features of ID, a walk from ID and the best documents for a vector or a text, all from one published generation.",
+		Long: `Read the features of ID, a walk from ID and the best documents for a vector or a text, all from one published generation.
+
+A predicate has and, or, not, parentheses, = != < <= > >=, [not] in and NAME exists. One for documents can also have
+label(NAME) and walk(HOP, PROPERTY). Strings go in single quotes, and unusual names in double quotes. An operand's form
+gives the type of the comparison, or else a prefix does: time '2030-01-31 12:00+01', number walk(0, budget).`,
 		Example: `  genpin read customer-0 --walk has_contract,has_device --vector 1,0,0,0,0,0 --filter-from-walk model=2:model
   genpin read --request request.json --json`,
 		Args: cobra.MaximumNArgs(1),

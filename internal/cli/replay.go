@@ -11,15 +11,21 @@ import (
 	"github.com/spf13/cobra"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/readlog"
+	"github.com/bilmora/genpin/internal/token"
 )
+
+var errOtherDigest = errors.New("the answer's digest differs from the caller's")
 
 func newReplayCommand() *cobra.Command {
 	return newClientCommand(&cobra.Command{
 		Use:   "replay [FILE]",
 		Short: "Repeat logged reads on a restored cluster, and show what their callers saw",
 		Long: `Repeat the reads that FILE, or standard input, has from a gateway's read_log_directory, and print each answer.
-The cluster must be a restore --at their generation. The command fails at an answer whose digest differs from the logged one.`,
+The cluster must be a restore --at their generation. The command fails at an answer whose digest differs from the logged one.
+A read that used the data of a followed source needs the scope admin too.`,
 		Example: `  grep '"customer-7"' reads/*/*.jsonl --no-filename | tail -n 1 | genpin replay --config replay.yaml`,
 		Args:    cobra.MaximumNArgs(1),
 	}, func(invocation *invocation) error {
@@ -62,14 +68,23 @@ func replayRecord(invocation *invocation, record readlog.Record) error {
 		request.Features.Packed = false
 	}
 	response, err := callWithTimeout(invocation, func(ctx context.Context) (*genpinv1.GetContextResponse, error) {
-		return invocation.client.GetContext(ctx, request)
+		response, err := readLoggedAnswer(ctx, invocation.client, request, record)
+		if !errors.Is(err, errOtherDigest) && apierror.GetReason(err) != apierror.SourceLagging {
+			return response, err
+		}
+		// A restored cluster has no producers, so its sources lag, and it can change an index by itself.
+		lease, retryErr := buildOldestLease(ctx, invocation.client)
+		if retryErr == nil {
+			request.LeaseToken = lease
+			if response, retryErr = readLoggedAnswer(ctx, invocation.client, request, record); retryErr == nil {
+				return response, nil
+			}
+		}
+		return nil, fmt.Errorf("%w; at the oldest retained generation: %w; replay on a cluster that is restored --at %d, "+
+			"within lease_ttl of its first change", err, retryErr, record.Generation)
 	})
 	if err != nil {
 		return err
-	}
-	if digest := readlog.ComputeDigest(response); digest != record.Digest {
-		return fmt.Errorf("the answer has the digest %s, but the caller's had %s; replay on a cluster that is restored --at %d, "+
-			"and has had no write since", digest, record.Digest, record.Generation)
 	}
 	return printResult(invocation.command, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {
 		fmt.Fprintf(writer, "Caller %q got this answer at %s, from generation %d.\n\n", record.Caller, record.Time.Format(time.RFC3339Nano), record.Generation)
@@ -77,4 +92,32 @@ func replayRecord(invocation *invocation, record readlog.Record) error {
 		writeContext(writer, request, response, terminalStyle)
 		fmt.Fprintln(writer)
 	})
+}
+
+func readLoggedAnswer(ctx context.Context, genpin *client.Client, request *genpinv1.GetContextRequest, record readlog.Record,
+) (*genpinv1.GetContextResponse, error) {
+	response, err := genpin.GetContext(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if digest := readlog.ComputeDigest(response); digest != record.Digest {
+		return nil, fmt.Errorf("%w: it is %s, expected %s", errOtherDigest, digest, record.Digest)
+	}
+	return response, nil
+}
+
+// buildOldestLease returns a lease token for the floor, which in a restored cluster begins at the restored generation.
+// The token lists no lagging source, because the original cluster has applied their bounds to the logged read.
+func buildOldestLease(ctx context.Context, genpin *client.Client) (string, error) {
+	status, err := genpin.GetStatus(ctx)
+	if err != nil {
+		return "", fmt.Errorf("get the status: %w", err)
+	}
+	for _, coordinator := range status.Coordinators {
+		if publication := coordinator.Publication; publication.GetFloor() > 0 {
+			lease := token.Content{HistoryID: publication.HistoryId, Generation: publication.Floor}
+			return token.NewCodec(status.ClusterId).Encode(token.Lease, lease), nil
+		}
+	}
+	return "", errors.New("no coordinator leader has answered")
 }

@@ -65,7 +65,13 @@ func newRestoreCommand() *cobra.Command {
 		Long: `Copy the newest consistent generation of a lost cluster to the cluster in FILE, inside its backup_url.
 FILE is the lost cluster's file with a new cluster_id. Start the nodes afterwards, with empty data directories.
 Nothing of the lost cluster is changed. If the command is interrupted, repeat it. It reports the archived writes that
-it discards. Until the nodes start, it can be repeated with other flags.`,
+it discards. Until the nodes start, it can be repeated with other flags.
+
+A damaged backup is replaced by the older one, and the restore stops before a damaged or missing part of the archive.
+--at reaches back by archive_retention, and at least to each shard's older backup. The state at a time can be 2 s older.
+With --keep-later-writes, transactions stay whole, but a later one can exist without an earlier one, and a producer that
+resends the earlier one can overwrite it. It still ends before a "load --replace" whose rows were not archived.
+The text shows 32 bytes of each source checkpoint, and --json all of it.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config, err := cluster.Load(configPath)

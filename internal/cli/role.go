@@ -80,7 +80,7 @@ func newRoleCommand(role role) *cobra.Command {
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	if role.name == cluster.RoleOutbox || role.name == cluster.RoleCoordinator {
 		flags.StringSliceVar(&options.UnsafeSkipMembers, "unsafe-skip-members", nil,
-			"recover without waiting for these members; LOSES acknowledged data if only they have it")
+			"recover without waiting for these members; LOSES acknowledged data if only they have it; never leave it in a service definition")
 	}
 	join = addJoinFlags(command, role.name)
 	requireFlags(command, "name")

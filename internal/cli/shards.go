@@ -29,6 +29,11 @@ const (
 
 func newShardsCommand() *cobra.Command {
 	command := newParentCommand("shards", "Move shards between store hosts, or split them, while the cluster serves")
+	command.Long = command.Short + `.
+A shard moves only to a host that lacks it, and stays on as many machines. A replica stays at its site, unless --to names
+the hosts. Naming a drained host in --to returns it to service. rebalance weighs a shard by its bytes and by its load of the
+last minute. In "genpin status", a new host is copying, catching up or unreachable, and an old one keeping or releasing.
+The cluster carries the changes out, so a command may be interrupted and repeated.`
 	command.AddCommand(newDrainCommand(), newMoveCommand(), newRebalanceCommand(), newSplitCommand())
 	return command
 }

@@ -22,7 +22,10 @@ func newSplitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "split feature|graph|document",
 		Short: "Double the shards of a store or, if a split is in progress, wait for that",
-		Args:  cobra.ExactArgs(1),
+		Long: `Double the shards of a store or, if a split is in progress, wait for that.
+A split is refused during a move, while a host does not report, and for a store adapter. A host pauses while its free disk
+space is below twice its largest shard. It needs as much free memory, and cannot see a container's memory limit.`,
+		Args: cobra.ExactArgs(1),
 	}
 	command.Flags().Uint32Var(&request.ShardCount, "shard-count", 0, "the number of shards afterwards, so that repeating the command splits no further")
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "check that the store can be split, without splitting it")

@@ -30,17 +30,19 @@ type skipMemberResult struct {
 }
 
 func newSkipMemberCommand() *cobra.Command {
-	var configPath string
-	var contacts []string
+	var flags operatorFlags
 	command := &cobra.Command{
 		Use:   "skip-member NAME --config FILE",
 		Short: "Stop waiting for an outbox node or coordinator whose disk is lost for good",
 		Long: `End the waits for NAME that "genpin status" shows. If NAME can be started with its disk, do that instead.
 Acknowledged events that only NAME has are lost. There are none unless another member's disk was lost or rolled back too.
-If NAME is down, erase its data directory before you start it again.`,
+If NAME is down, erase its data directory before you start it again.
+
+Unless a majority has lost its disks, the command changes nothing if NAME was heard in the last 5 seconds, or if no majority
+would be left.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			config, dialer, err := connectToMembers(command.Context(), configPath, contacts)
+			config, dialer, err := connectToMembers(command.Context(), flags.configPath, flags.contacts)
 			if err != nil {
 				return err
 			}
@@ -59,9 +61,7 @@ If NAME is down, erase its data directory before you start it again.`,
 			})
 		},
 	}
-	command.Flags().StringVar(&configPath, "config", "", "cluster file; with TLS, its tls_directory must have the operator certificate")
-	command.Flags().StringSliceVar(&contacts, "contact", nil, contactUsage)
-	requireFlags(command, "config")
+	flags.addTo(command)
 	return command
 }
 

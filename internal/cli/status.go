@@ -20,10 +20,39 @@ import (
 // maxShownStreamCount is how many of the most recently active streams are printed without --json.
 const maxShownStreamCount = 20
 
+const statusHelp = `Show what is published, what holds publication back, and every replica, stream and backfill.
+
+  outbox head      the newest generation that the outbox has created
+  published        the newest generation that reads can use
+  readable from    the oldest generation that is retained for leases
+  held back        why no newer generation is published; absent in a healthy cluster
+  erased through   the generation through which deleted values have left all files, and how long one may have been kept
+
+Sites:
+  FROM LEADER      the round trip from the coordinator leader to the site's hosts
+  LAG              the time by which its replicas trail
+  REPLICAS         "awaited" is healthy: they have caught up, and publication waits for them
+
+Raft groups:
+  SURVIVES         how many more members may fail
+  GROUP            the sequencer creates generations, a partition holds appends, and bulk holds backfills
+  TERM             Raft's term, which starts at a large random number
+  LAST PROGRESS    the group's last commit, which is long ago if it is idle
+
+Replicas:
+  DURABLE, LAG     the newest generation on its disk, and the number of generations by which that trails the head
+  LIVE, HISTORY    the sizes of its newest and of its superseded versions
+  BACKUP           the generation of the shard's second-newest backup; 0 before that, or if another replica writes them
+
+Backfills:
+  STAGED EVENTS    those that the outbox has saved
+  ADMITTED EVENTS  those that it has put into generations`
+
 func newStatusCommand() *cobra.Command {
 	return newClientCommand(&cobra.Command{
 		Use:   "status",
 		Short: "Show what is published, what holds publication back, and every replica, stream and backfill",
+		Long:  statusHelp,
 		Args:  cobra.NoArgs,
 	}, func(invocation *invocation) error {
 		getStatus := invocation.client.GetStatusWithoutCheckpoints

@@ -202,13 +202,18 @@ func TestSetsOwnContiguousPartitions(t *testing.T) {
 }
 
 func TestDocumentedExampleIsValid(t *testing.T) {
-	manual, err := os.ReadFile("../../docs/configuration.md")
+	config, err := Load("../../deploy/three-sites.yaml")
 	require.NoError(t, err)
-	_, example, _ := strings.Cut(string(manual), "```yaml\n")
-	example, _, _ = strings.Cut(example, "```")
-	config, err := Parse("cluster.yaml", []byte(example))
-	require.NoError(t, err)
-	assert.Len(t, config.ListReplicas(StoreGraph, 1), 2)
+	require.Len(t, config.ListSites(), 3)
+	for _, kind := range StoreKinds {
+		for shard := range config.GetStore(kind).ShardCount {
+			var sites []string
+			for _, replica := range config.ListReplicas(kind, shard) {
+				sites = append(sites, replica.Site)
+			}
+			assert.ElementsMatch(t, config.ListSites(), sites, "%s shard %d", kind, shard)
+		}
+	}
 }
 
 func TestHostWithoutShardsMayHoldMovedOnes(t *testing.T) {

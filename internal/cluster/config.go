@@ -47,6 +47,10 @@ const (
 )
 
 // Config is the content of a cluster file. docs/configuration.md describes every key.
+//
+// Until the first change of a Raft group's members, the files of all nodes must agree on their names. Afterwards a file
+// only says whom to contact, and overrides the addresses of the members that it lists. So a member can keep its name at
+// a new address: edit every file, renew its certificate, and restart every node, the outbox nodes last.
 type Config struct {
 	// Path is the file that Load has read, or "".
 	Path string `yaml:"-"`
@@ -81,7 +85,8 @@ type Config struct {
 	// request's size for each read. Set it to see what a caller was told. See journal/replay.md.
 	ReadLogDirectory string `yaml:"read_log_directory,omitempty"`
 
-	// DocumentCacheSize bounds the document bodies that each gateway keeps.
+	// DocumentCacheSize bounds the document bodies that each gateway keeps. A gateway uses another 1/64 of it to note
+	// which bodies its clients hold.
 	DocumentCacheSize ByteSize `yaml:"document_cache_size"`
 
 	Checkpoint Checkpoint `yaml:"checkpoint"`
@@ -96,7 +101,8 @@ type Config struct {
 }
 
 // Checkpoint says when a store replica writes a checkpoint: after Interval if anything changed, or as soon as
-// that would free about LogSize of commit log. The replica adapts LogSize to the size of its data.
+// that would free about LogSize of commit log. The replica adapts LogSize to the size of its data: it is lower for a
+// small host, at least half of the data for a large one, and at most 48 MiB with the disk engine.
 type Checkpoint struct {
 	Interval time.Duration `yaml:"interval"`
 	LogSize  ByteSize      `yaml:"log_size"`
@@ -137,6 +143,8 @@ type Store struct {
 	// PostgresURL is the default of the replicas' PostgresURL.
 	PostgresURL string `yaml:"postgres_url,omitempty"`
 	// HistoryBudget bounds the bytes of superseded versions in each replica, unless it is 0. Code reads GetHistoryBudget.
+	// It should be several times a replica's writes of one retention window. After a stall, a replica may hold twice the
+	// budget for one window.
 	HistoryBudget ByteSize `yaml:"history_budget,omitempty"`
 	// CacheSize bounds the memory in which each host of the disk engine keeps what it has read or written, unless it is 0.
 	// Code reads GetCacheSize.
@@ -152,7 +160,8 @@ type Node struct {
 	// Site is the node's data centre. Either every node of a Config has one, or none.
 	Site string `yaml:"site,omitempty"`
 	// Shards are the shards that a store host holds when it first starts, ascending. It is not nil for a store host
-	// of a loaded Config. It is empty for a host that waits for shards to be moved to it.
+	// of a loaded Config. It is empty for a host that waits for shards to be moved to it. Once a move has changed a
+	// host's shards, the coordinators' placement overrides this. After a split, each stands for all its parts.
 	Shards ShardList `yaml:"shards,omitempty,flow"`
 	// Shard is the file's short form of Shards with one element. Code reads Shards.
 	Shard int `yaml:"shard,omitempty"`

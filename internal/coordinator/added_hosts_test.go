@@ -60,3 +60,16 @@ func TestAddedHostIsRecordedWithoutOverridingItsClusterFile(t *testing.T) {
 	require.Equal(t, []uint32{0}, h.getTargetShards(restarted))
 	require.Equal(t, []uint32{0}, h.planAddedHosts(recorded, emptyConfig).AddedHosts["old"].Shards)
 }
+
+func TestDrainUsesTheReportedSites(t *testing.T) {
+	h := newMoveHarness(t)
+	drain := &genpinv1.MoveShardsRequest{From: []string{"old"}}
+	h.hosts["old"].identity.Site = "east"
+	h.hosts["new"].identity.Site = "west"
+	_, _, err := h.describePlacement(&cluster.Config{}).planPlacement(drain)
+	require.ErrorContains(t, err, "at another site")
+
+	h.hosts["new"].identity.Site = "east"
+	_, _, err = h.describePlacement(&cluster.Config{}).planPlacement(drain)
+	require.NoError(t, err)
+}

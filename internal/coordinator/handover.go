@@ -74,8 +74,8 @@ func (c *coordinator) reportFitness(ctx context.Context, host *replication.Host)
 			links.AddCutLink(allGatewaysLink)
 		}
 		host.SetLinks(links, c.node.Timing.Extend(maxGatewayReportAge, 1))
-		host.SetImpaired(c.isIsolatedFromOutbox())
 		l := c.leadership.Load()
+		host.SetImpaired(c.isIsolatedFromOutbox() || c.isProposalStalled(l))
 		successor := c.findSuccessor(ctx, l, &backoff)
 		if successor != candidate {
 			candidate = successor
@@ -95,10 +95,24 @@ func (c *coordinator) reportFitness(ctx context.Context, host *replication.Host)
 	return nil
 }
 
+func (c *coordinator) getImpairmentDelay() time.Duration {
+	return c.node.Timing.GetContactTimeout() + c.node.Timing.Extend(headFailureMargin, 8)
+}
+
+// isProposalStalled reports whether l, which may be nil, has stopped confirming because it has not announced its proposal.
+// Raft replaces a leader that cannot commit, but not one whose publisher alone is blocked.
+func (c *coordinator) isProposalStalled(l *leadership) bool {
+	if l == nil {
+		return false
+	}
+	current := l.announcement.Load()
+	return current.hasProposal && c.getTime()-current.proposalTime > max(c.getMaxProposalAge(), c.getImpairmentDelay())
+}
+
 func (c *coordinator) isIsolatedFromOutbox() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > c.node.Timing.GetContactTimeout()+c.node.Timing.Extend(headFailureMargin, 8)
+	return c.outbox.failure != nil && c.getTime()-c.outbox.failureTime > c.getImpairmentDelay()
 }
 
 func (c *coordinator) areGatewaysSilent() bool {

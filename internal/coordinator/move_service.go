@@ -80,11 +80,13 @@ func (p *publisher) describePlacement(config *cluster.Config) knownPlacement {
 	for _, kind := range cluster.StoreKinds {
 		for _, spec := range config.GetStore(kind).Replicas {
 			hosts[spec.Name].Machine = getMachine(spec.Address)
+			hosts[spec.Name].Site = spec.Site
 		}
 	}
 	for name, h := range p.hosts {
 		known := &storeHost{store: h.identity.Store}
 		known.Machine = getMachine(h.identity.Address)
+		known.Site = h.identity.Site
 		known.Shards = h.configuredShards
 		known.CanReceive = h.isConnected && h.isMovable
 		hosts[name] = known

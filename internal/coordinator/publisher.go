@@ -253,7 +253,7 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 	publication := &genpinv1.Publication{
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
-		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.isOldestUnreported(),
+		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.hasUnlistedDeclaration(&p.outbox.freshness),
 		FormatVersion:  p.outbox.formatVersion,
 		LaggingSources: []byte(p.announced.sources.lagging),
 	}

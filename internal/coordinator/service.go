@@ -26,6 +26,10 @@ func (c *coordinator) newNotLeaderError() error {
 	return err
 }
 
+// getMaxProposalAge is how long a leader confirms while its proposal is not announced. Followers count retention from when
+// they applied a publication, so a stalled leader must stop granting leases on its predecessor within the margin.
+func (c *coordinator) getMaxProposalAge() time.Duration { return c.node.Config.Margin / 2 }
+
 // Confirm takes no lock for a request, and waits for no disk.
 func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) error {
 	// Send encodes its message before it returns, so the messages are reused.
@@ -44,11 +48,9 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 		state, voters := c.group.GetQuorumState()
 		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term, MemberId: memberID}
 		if l := c.leadership.Load(); state.IsLeader && l != nil && l.term == state.Term {
-			// Followers count retention from when they applied a publication. A leader that is stalled between
-			// proposing and announcing it must stop granting leases on its predecessor within the margin.
 			current := l.announcement.Load()
 			now := c.getTime()
-			if current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.node.Config.Margin/2) {
+			if current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.getMaxProposalAge()) {
 				sentEpochStart = current.addPublication(response, sentEpochStart)
 				response.Voters = voters
 				response.Staleness = current.getStaleness(now)

@@ -170,10 +170,10 @@ func (t *sourceTracker) getFreshTime(events *freshness) (freshTime time.Duration
 }
 
 // getTable returns the immutable ConfirmResponse.sources of the published generation, or nil if only the oldest stream
-// is known. The result changes its address only if it may have changed.
+// is known, or the staleness of events is not. The result changes its address only if it may have changed.
 func (t *sourceTracker) getTable(events *freshness) *genpinv1.SourceList {
 	switch {
-	case t.hasOnlyOldest || !events.isKnown:
+	case !t.hasTable(events):
 		return nil
 	case len(t.sources) == 0:
 		return noSources
@@ -192,10 +192,14 @@ func (t *sourceTracker) getTable(events *freshness) *genpinv1.SourceList {
 	return t.table
 }
 
-// isOldestUnreported returns Publication.is_source_unreported, which only gateways without a table need.
-func (t *sourceTracker) isOldestUnreported() bool {
-	return t.hasOnlyOldest && t.sources[0].hasBeenUnreported && !t.sources[0].freshness.isKnown
+// hasUnlistedDeclaration returns Publication.is_source_unreported, which announces a new stream while getTable returns nil.
+func (t *sourceTracker) hasUnlistedDeclaration(events *freshness) bool {
+	return !t.hasTable(events) && slices.ContainsFunc(t.sources, func(source *followedSource) bool {
+		return source.hasBeenUnreported && !source.freshness.isKnown
+	})
 }
+
+func (t *sourceTracker) hasTable(events *freshness) bool { return !t.hasOnlyOldest && events.isKnown }
 
 func (t *sourceTracker) describeAtHead(source *followedSource) *genpinv1.SourceState {
 	return source.describeState(t.reads.getLatest().time-source.coveredTime, source.isCovered)

@@ -322,9 +322,9 @@ func TestStreamsInheritFromTheOldestWhenTheFormatVersionRises(t *testing.T) {
 	readHead(6, &genpinv1.SourceProgress{Stream: "a", Marker: sourcelag.UnreportedMarker})
 	readHead(8, &genpinv1.SourceProgress{Stream: "b", Marker: 7})
 	view.advanceFreshness(7)
-	require.True(t, view.sources.isOldestUnreported())
+	require.True(t, view.sources.hasUnlistedDeclaration(&view.freshness))
 	view.advanceFreshness(8)
-	require.False(t, view.sources.isOldestUnreported())
+	require.False(t, view.sources.hasUnlistedDeclaration(&view.freshness))
 	require.Nil(t, view.sources.getTable(&view.freshness))
 
 	a, b := &genpinv1.SourceProgress{Stream: "a", Marker: 9}, &genpinv1.SourceProgress{Stream: "b", Marker: 7}

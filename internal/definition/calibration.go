@@ -116,8 +116,7 @@ func Calibrate(
 	curves map[genpinv1.QueryClass][]Curve, filterGroups [][]Curve, targetRecall float64, maxEffort int,
 	previous *genpinv1.Calibration,
 ) *genpinv1.Calibration {
-	curves = maps.Clone(curves)
-	maps.DeleteFunc(curves, func(_ genpinv1.QueryClass, class []Curve) bool { return len(class) < minClassQueryCount })
+	curves = selectMeasuredClasses(curves)
 	stored := curves[genpinv1.QueryClass_QUERY_CLASS_STORED]
 	storedEffort := findEffort(stored, targetRecall, maxEffort)
 	effort := storedEffort
@@ -154,6 +153,39 @@ func Calibrate(
 	if previous.GetTargetRecall() == targetRecall {
 		calibration.FirstStoredEffort = previous.FirstStoredEffort
 	}
+	calibration.Measurements = listMeasurements(curves, calibration, previous, maxEffort)
+	return calibration
+}
+
+// CheckCalibration is Calibrate for a small sample, whose uncertainty alone would raise the efforts until searches took
+// several times as long. It keeps those of previous, unless a class or a filter group misses targetRecall with them.
+func CheckCalibration(
+	curves map[genpinv1.QueryClass][]Curve, filterGroups [][]Curve, targetRecall float64, maxEffort int,
+	previous *genpinv1.Calibration,
+) *genpinv1.Calibration {
+	calibration := Calibrate(curves, filterGroups, targetRecall, maxEffort, previous)
+	isClassMissed := func(measurement *genpinv1.RecallMeasurement) bool { return measurement.PreviousRecall < targetRecall }
+	isGroupMissed := func(group []Curve) bool {
+		return len(group) >= minClassQueryCount && computeMean(listRecalls(group, GetEffort(previous, true), maxEffort)) < targetRecall
+	}
+	isComparable := previous.GetTargetRecall() == targetRecall && len(calibration.Measurements) > 0
+	if isComparable && !slices.ContainsFunc(calibration.Measurements, isClassMissed) && !slices.ContainsFunc(filterGroups, isGroupMissed) {
+		calibration.Effort, calibration.FilteredEffort = previous.Effort, previous.FilteredEffort
+		calibration.Measurements = listMeasurements(selectMeasuredClasses(curves), calibration, previous, maxEffort)
+	}
+	return calibration
+}
+
+func selectMeasuredClasses(curves map[genpinv1.QueryClass][]Curve) map[genpinv1.QueryClass][]Curve {
+	curves = maps.Clone(curves)
+	maps.DeleteFunc(curves, func(_ genpinv1.QueryClass, class []Curve) bool { return len(class) < minClassQueryCount })
+	return curves
+}
+
+// listMeasurements returns the recall of each class at the efforts of calibration and of previous, which may be nil.
+func listMeasurements(
+	curves map[genpinv1.QueryClass][]Curve, calibration, previous *genpinv1.Calibration, maxEffort int,
+) (measurements []*genpinv1.RecallMeasurement) {
 	for _, class := range slices.Sorted(maps.Keys(curves)) {
 		recalls := listRecalls(curves[class], GetEffort(calibration, IsFiltered(class)), maxEffort)
 		slices.Sort(recalls)
@@ -163,9 +195,9 @@ func Calibrate(
 		if previous != nil {
 			measurement.PreviousRecall = computeMean(listRecalls(curves[class], GetEffort(previous, IsFiltered(class)), maxEffort))
 		}
-		calibration.Measurements = append(calibration.Measurements, measurement)
+		measurements = append(measurements, measurement)
 	}
-	return calibration
+	return measurements
 }
 
 // GetEffort returns the effort of a search.

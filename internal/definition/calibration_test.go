@@ -94,3 +94,29 @@ func TestHardFilterIsNotHiddenByEasyOnesOfItsSelectivity(t *testing.T) {
 	require.EqualValues(t, 0, Calibrate(curves, nil, 0.95, testMaxEffort, nil).FilteredEffort)
 	require.EqualValues(t, 4, Calibrate(curves, [][]Curve{easy, hard}, 0.95, testMaxEffort, nil).FilteredEffort)
 }
+
+func TestSmallSampleChangesTheEffortsOnlyIfTheyMissTheTarget(t *testing.T) {
+	type classes = map[genpinv1.QueryClass][]Curve
+	sufficient := classes{stored: buildCurves(64, 10), unfiltered: buildCurves(64, 10), narrow: buildCurves(64, 12)}
+	for name, test := range map[string]struct {
+		curves                 classes
+		filterGroups           [][]Curve
+		targetRecall           float64
+		effort, filteredEffort uint32
+	}{
+		"they suffice":           {sufficient, nil, 0.95, 10, 12},
+		"a class misses":         {classes{stored: buildCurves(64, 10), unfiltered: buildCurves(64, 11)}, nil, 0.95, 15, 15},
+		"a filter group misses":  {sufficient, [][]Curve{buildCurves(40, 20)}, 0.95, 15, 20},
+		"the target has changed": {sufficient, nil, 0.955, 15, 15},
+		"nothing is measured":    {classes{}, nil, 0.95, testMaxEffort, testMaxEffort},
+	} {
+		previous := &genpinv1.Calibration{TargetRecall: 0.95, Effort: 10, FilteredEffort: 12}
+		calibration := CheckCalibration(test.curves, test.filterGroups, test.targetRecall, testMaxEffort, previous)
+		require.Equal(t, test.effort, calibration.Effort, name)
+		require.Equal(t, test.filteredEffort, calibration.FilteredEffort, name)
+		for _, measurement := range calibration.Measurements {
+			effort := GetEffort(calibration, IsFiltered(measurement.QueryClass))
+			require.InDelta(t, test.curves[measurement.QueryClass][0].getRecall(effort, testMaxEffort), measurement.Recall, 1e-9, name)
+		}
+	}
+}

@@ -35,7 +35,7 @@ const (
 	ActionCalibrateStaged
 	ActionActivate
 	ActionRecalibrate
-	// ActionRecalibrateQuickly uses few queries, and so chooses cautious efforts until the next periodic calibration.
+	// ActionRecalibrateQuickly uses few queries. If they miss the target, it chooses cautious efforts until the next calibration.
 	ActionRecalibrateQuickly
 	ActionRemove
 	// ActionDelete is for the first unused definition.

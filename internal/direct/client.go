@@ -34,7 +34,10 @@ const (
 	sharingKey = ":shared-memory"
 )
 
-var errUnsupported = errors.New("the server speaks only gRPC")
+var (
+	errUnsupported      = errors.New("the server speaks only gRPC")
+	errHandshakeTimeout = errors.New("the handshake timed out")
+)
 
 // Client opens direct streams to one server.
 type Client struct {
@@ -120,7 +123,8 @@ func (c *Client) openStream(ctx context.Context, method string, options streamOp
 	if c.isClosed.Load() {
 		return nil, s.fail(net.ErrClosed)
 	}
-	defer time.AfterFunc(time.Until(deadline), func() { _ = s.fail(errors.New("the handshake timed out")) }).Stop()
+	timeout := time.AfterFunc(time.Until(deadline), func() { _ = s.fail(errHandshakeTimeout) })
+	defer timeout.Stop()
 	s.conn = s.socket
 	if c.TLS != nil {
 		config := c.TLS.Clone()
@@ -169,6 +173,10 @@ func (c *Client) openStream(ctx context.Context, method string, options streamOp
 	_, _ = s.reader.Discard(len(preface)) // Peek has buffered them
 	if offer != nil {
 		s.socket.shareMemory(offer.receiveChannel())
+	}
+	// After a pause of this process, the answer and the timeout are both due, and the timeout closes the socket.
+	if !timeout.Stop() {
+		return nil, s.fail(errHandshakeTimeout)
 	}
 	if s.hasKeepalive = options.needsKeepalive && s.isCompressed; s.hasKeepalive {
 		go s.runKeepalive(true)

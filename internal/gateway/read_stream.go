@@ -337,6 +337,9 @@ func (r *readStream) appendResults(message []byte, results []*read.Read) []byte 
 	if slices.ContainsFunc(results, func(finished *read.Read) bool { return finished.ShouldThrottle }) {
 		message = wire.AppendVarint(message, fieldnumber.ContextResultBatchIsOverloaded, 1)
 	}
+	if slices.ContainsFunc(results, func(finished *read.Read) bool { return finished.ReadsOtherSites }) {
+		message = wire.AppendVarint(message, fieldnumber.ContextResultBatchReadsOtherSites, 1)
+	}
 	for _, finished := range results {
 		var resultStart, responseStart int
 		message, resultStart = wire.BeginLargeField(message, fieldnumber.ContextResultBatchResults)

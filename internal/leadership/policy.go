@@ -24,6 +24,8 @@ const (
 	slowLinkDuration = 3 * time.Second
 	// siteDefectDuration exceeds the time by which two members differ in reporting a change of their Reach.
 	siteDefectDuration = 300 * time.Millisecond
+	// backlogDuration is how long a new leader takes to commit the writes that have waited for its election.
+	backlogDuration = 1500 * time.Millisecond
 )
 
 // Follower is what a leader knows of another member.
@@ -69,6 +71,8 @@ func (f *Follower) findLastingDefect(maxReportAge time.Duration) Defect {
 type Leader struct {
 	ID      membership.ID
 	Fitness Fitness
+	// Tenure is how long it has led.
+	Tenure time.Duration
 	// IsDiskStalled is set while one of the leader's writes is overdue. MatchIndex is the end of its durable log.
 	IsDiskStalled bool
 	MatchIndex    uint64
@@ -87,6 +91,9 @@ type Leader struct {
 //  3. A leader with a lasting defect relative to some followers yields to the fittest of them. DistantSite does not
 //     count while a member is preferred.
 //
+// A leader that the loss of a site has just elected yields only for a defect above DistantSite. The pause of a transfer would
+// add to that of the election, and wait for the backlog.
+//
 // Rules 2 and 3 consider only followers that are caught up and CanReplace the leader. They cannot undo each
 // other, because of two members at most one has a defect.
 func SelectLeader(leader Leader, followers []Follower) (membership.ID, Defect) {
@@ -99,11 +106,14 @@ func SelectLeader(leader Leader, followers []Follower) (membership.ID, Defect) {
 		if !follower.IsCaughtUp || !follower.Fitness.CanReplace(leader.Fitness) {
 			continue
 		}
+		defect := follower.findLastingDefect(leader.MaxReportAge)
+		if leader.Fitness.Reach.HasLostSite && leader.Tenure < backlogDuration && defect <= DistantSite {
+			continue
+		}
 		if follower.ID == leader.PreferredID {
-			return follower.ID, follower.findLastingDefect(leader.MaxReportAge)
+			return follower.ID, defect
 		}
 		isFittest := fittest == nil || fittest.Fitness.FindDefect(follower.Fitness) != NoDefect
-		defect := follower.findLastingDefect(leader.MaxReportAge)
 		isOverruled := defect == DistantSite && leader.PreferredID != 0
 		if isFittest && defect != NoDefect && !isOverruled {
 			fittest = follower

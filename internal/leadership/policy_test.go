@@ -117,3 +117,18 @@ func TestTwoMembersNeverTakeTurns(t *testing.T) {
 		require.False(t, isYielding(a, b, random.IntN(2) == 0) && isYielding(b, a, false), "%+v and %+v", a, b)
 	}
 }
+
+func TestNewLeaderThatHasLostASiteYieldsOnlyForADefect(t *testing.T) {
+	near := Fitness{Reach: Reach{SiteCount: 2, StableSiteCount: 2, Distance: 100 * time.Millisecond}}
+	selectLeader := func(hasLostSite, isImpaired bool, tenure time.Duration, preferredID uint64) uint64 {
+		distant := Fitness{IsImpaired: isImpaired, Reach: Reach{SiteCount: 2, StableSiteCount: 2, Distance: time.Second, HasLostSite: hasLostSite}}
+		id, _ := SelectLeader(Leader{ID: 1, Fitness: distant, Tenure: tenure, PreferredID: preferredID}, newFollowers(distant, time.Second, near))
+		return id
+	}
+	for _, preferredID := range []uint64{0, 2} {
+		require.EqualValues(t, 2, selectLeader(false, false, 0, preferredID))
+		require.EqualValues(t, 1, selectLeader(true, false, 0, preferredID))
+		require.EqualValues(t, 2, selectLeader(true, false, backlogDuration, preferredID))
+		require.EqualValues(t, 2, selectLeader(true, true, 0, preferredID))
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -112,11 +113,11 @@ type DiskEngine struct {
 	erasure   diskErasure
 
 	// These fields belong to the writer. active is nil until the first write after a Freeze.
-	active                 *memtable
-	superseded, tombstones garbageLedger
-	writerSession          DiskSession
-	imported               diskImport
-	replayCost             int64
+	active                   *memtable
+	superseded, tombstones   garbageLedger
+	writerSession            DiskSession
+	imported                 diskImport
+	replayCost, garbageLimit int64
 
 	// lastSegmentNumber, like the writer's methods of index and the counters of the segments, belongs to the Flush in
 	// progress, or to the writer while there is none.
@@ -141,6 +142,7 @@ func NewDiskEngine(pool *DiskPool, fs vfs.FS, directory string) *DiskEngine {
 	}
 	e.view.Store(&diskView{segments: map[uint32]*segment{}})
 	e.rememberedGeneration.Store(maxGeneration)
+	e.garbageLimit = math.MaxInt64
 	e.writerSession.purpose = ReadForCommit
 	return e
 }

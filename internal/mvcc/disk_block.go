@@ -17,7 +17,7 @@ import (
 //
 // A field has a uvarint length, and so have an entry's byte strings. An entry of a leaf is a version. An entry of
 // a higher node has the first (key, subkey) and the newest generation of a child, and the child's location as its value.
-// If that first entry is a tombstone, its generation (uvarint) follows the location.
+// If that first entry is a tombstone, its generation (uvarint) follows the location. A node may be compressed; see nodeCompressor.
 const (
 	checksumBytes  = 4
 	locationBytes  = 8

@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	// Compaction keeps the garbage below 1/maxGarbageDivisor of the data segments. See journal/disk-engine.md.
+	// Compaction keeps the garbage below 1/maxGarbageDivisor of the data segments, and below the argument of LimitGarbage down
+	// to 1/minGarbageDivisor. See journal/disk-engine.md.
 	maxGarbageDivisor = 5
+	minGarbageDivisor = 20
 	// A compaction moves at least 1/minMovedDivisor of the data or a whole segment, so that segments do not keep shrinking.
 	minMovedDivisor = 32
 	// A segment is small below 1/smallSegmentDivisor of a full one. They are merged once there are more than maxSmallCount.
@@ -21,7 +23,7 @@ const (
 
 // compactionPolicy selects the segments to compact. It is a pure function of their counters.
 type compactionPolicy struct {
-	segmentBytes                              int64
+	segmentBytes, garbageLimit                int64
 	collectedTombstones, rememberedGeneration uint64
 	// erasureGeneration is the requested one, as far as the floor allows. filterGeneration is that of the RowFilter.
 	erasureGeneration, filterGeneration uint64
@@ -32,11 +34,21 @@ type compactionPolicy struct {
 func (e *DiskEngine) getCompactionPolicy() compactionPolicy {
 	return compactionPolicy{
 		segmentBytes:         int64(e.segmentBytes),
+		garbageLimit:         e.garbageLimit,
 		collectedTombstones:  e.collectedTombstones.Load(),
 		rememberedGeneration: e.rememberedGeneration.Load(),
 		erasureGeneration:    min(e.erasure.requestedGeneration.Load(), e.floor.Load()),
 		filterGeneration:     e.getRowFilter().Generation,
 	}
+}
+
+// LimitGarbage makes later flushes keep less garbage than usual if that exceeds byteCount, at the cost of more writes. It
+// belongs to the writer.
+func (e *DiskEngine) LimitGarbage(byteCount int64) { e.garbageLimit = byteCount }
+
+// hasExcess reports whether data segments of totalBytes have too much garbage.
+func (p compactionPolicy) hasExcess(garbageBytes, totalBytes int64) bool {
+	return garbageBytes > min(max(p.garbageLimit, totalBytes/minGarbageDivisor), totalBytes/maxGarbageDivisor)
 }
 
 // getGarbageBytes returns about what compacting s would free.
@@ -89,14 +101,14 @@ func (p compactionPolicy) selectVictims(segments map[uint32]*segment, maxMovedBy
 		return cmp.Or(cmp.Compare(p.getGarbageShare(b), p.getGarbageShare(a)), cmp.Compare(a.number, b.number))
 	})
 	minMovedBytes := int64(0)
-	if garbageBytes > totalBytes/maxGarbageDivisor {
+	if p.hasExcess(garbageBytes, totalBytes) {
 		minMovedBytes = min(totalBytes/minMovedDivisor, p.segmentBytes)
 	}
 	var movedBytes int64
 	var due []*segment
 	for _, s := range candidates {
 		freedBytes := p.getGarbageBytes(s)
-		hasExcess := garbageBytes > totalBytes/maxGarbageDivisor
+		hasExcess := p.hasExcess(garbageBytes, totalBytes)
 		fillsSegment := movedBytes < minMovedBytes && freedBytes > s.byteCount/maxGarbageDivisor
 		slowsScans := s.wideTombstoneCount > maxWideTombstones && s.tombstoneGeneration <= p.collectedTombstones
 		isMerged := smallCount > maxSmallCount && isSmall(s)

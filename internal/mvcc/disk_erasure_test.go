@@ -3,11 +3,15 @@ package mvcc_test
 import (
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/mvcc"
 )
 
 var markerPattern = regexp.MustCompile(`<\w+>`)
@@ -21,7 +25,7 @@ func (f *diskFixture) listMarkers() map[string]bool {
 		contents, err := io.ReadAll(file)
 		require.NoError(f.t, err)
 		require.NoError(f.t, file.Close())
-		for _, marker := range markerPattern.FindAll(contents, -1) {
+		for _, marker := range markerPattern.FindAll(mvcc.DecompressSegment(contents), -1) {
 			markers[string(marker)] = true
 		}
 	}
@@ -72,6 +76,12 @@ func TestFilesLackWhatHasEndedThroughTheErasedGeneration(t *testing.T) {
 		f.collect(max(f.floor, f.generation-min(f.generation, f.random.Uint64N(6))))
 		f.flush()
 		requireErased()
+		if round%20 == 0 {
+			markers := f.listMarkers()
+			for _, marker := range slices.AppendSeq(slices.Clone(subkeys), maps.Values(values)) {
+				require.True(t, markers[marker], "the search of the files does not find the live %s", marker)
+			}
+		}
 		if round%4 == 3 {
 			require.NoError(t, f.restart())
 			requested := f.floor - min(f.floor, 2)

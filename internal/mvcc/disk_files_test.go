@@ -178,6 +178,66 @@ func TestFilesStayProportionalToTheData(t *testing.T) {
 	f.requireSameContents()
 }
 
+func TestSimilarNodesAreCompressedOnDiskAndInTheCache(t *testing.T) {
+	f := newDiskFixture(t, vfs.NewMem())
+	for index := range 5000 {
+		f.apply(fmt.Sprint("device", index), "", fmt.Appendf(nil, `{"type": "device", "status": "active", "network": "mobile", "revision": %d}`, f.random.Uint32()))
+	}
+	f.flush()
+	statistics := f.disk.GetStatistics()
+	require.Less(t, statistics.FileBytes, statistics.LiveBytes*2/3)
+	require.Less(t, f.pool.GetCachedBytes(), statistics.LiveBytes)
+	require.NoError(t, f.restart())
+	f.requireSameContents()
+}
+
+func TestWarmUpCachesTheNewestKeysThatFit(t *testing.T) {
+	f := newDiskFixture(t, vfs.NewMem())
+	const flushCount, keysPerFlush = 6, 2000
+	value := make([]byte, 2000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	for index := range flushCount * keysPerFlush {
+		if f.apply(fmt.Sprint(index), "", value); index%keysPerFlush == keysPerFlush-1 {
+			f.flush()
+		}
+	}
+	require.NoError(t, f.restart())
+	require.NoError(t, f.disk.WarmCache(func(step func() error) error { return step() }))
+	session := mvcc.DiskSession{IsNonBlocking: true}
+	for index := range keysPerFlush {
+		_, _, err := session.Bind(f.disk).Get(fmt.Append(nil, (flushCount-1)*keysPerFlush+index), nil, f.generation, nil)
+		require.NoError(t, err)
+		_, _, err = session.Bind(f.disk).Get(fmt.Append(nil, index), nil, f.generation, nil)
+		require.ErrorIs(t, err, mvcc.ErrNotCached)
+	}
+}
+
+func TestGarbageLimitFreesSpaceWithoutNewWrites(t *testing.T) {
+	f := newDiskFixture(t, vfs.NewMem())
+	random := rand.NewChaCha8([32]byte{})
+	settleFiles := func() int64 {
+		f.collect(f.generation)
+		for flushCount := 0; f.disk.CanFreeSpace(); flushCount++ {
+			require.Less(t, flushCount, 100)
+			f.flush()
+		}
+		return f.disk.GetStatistics().FileBytes
+	}
+	for _, step := range []int{1, 6} {
+		f.generation++
+		for index := 0; index < 3000; index += step {
+			value := make([]byte, 1000)
+			_, _ = random.Read(value)
+			f.apply(fmt.Sprint(index), "", value)
+		}
+		f.flush()
+	}
+	usualBytes := settleFiles()
+	f.disk.LimitGarbage(0)
+	require.Less(t, settleFiles(), usualBytes*93/100)
+	f.requireSameContents()
+}
+
 func TestRestartReadsOnlyFooters(t *testing.T) {
 	f := newDiskFixture(t, vfs.NewMem())
 	f.applyRandom(5000, 5000, 0)

@@ -160,9 +160,10 @@ func (e *DiskEngine) openSegment(s *segment) error {
 	return err
 }
 
-// loadIndex replays the footers of segments, which must be ascending.
+// loadIndex replays the footers of segments, which must be ascending, and sets their dictionaries.
 func (e *DiskEngine) loadIndex(segments []*segment) (err error) {
 	session := DiskSession{purpose: ReadForRestart}
+	var footer []byte
 	var items []footerItem
 	for len(segments) > 0 {
 		session.Reset()
@@ -171,9 +172,13 @@ func (e *DiskEngine) loadIndex(segments []*segment) (err error) {
 			session.prefetchBlock(e.describeFooter(segments[count]))
 		}
 		for _, s := range segments[:count] {
-			if items, err = session.readFooter(e, s, items); err != nil {
+			footer, err = session.appendBlock(footer[:0], e.describeFooter(s))
+			if err != nil {
 				return err
 			}
+			dictionary, _ := splitFooter(footer)
+			s.dictionary = bytes.Clone(dictionary)
+			items = appendFooterItems(items[:0], footer, s.number)
 			e.updateIndex(slices.DeleteFunc(items, func(item footerItem) bool { return item.kind == childItem }))
 		}
 		segments = segments[count:]

@@ -39,6 +39,8 @@ type readScratch struct {
 	span subkeySpan
 	// levels has the nodes from the root to the current leaf.
 	levels []*treeLevel
+	// steps is a buffer of appendNode.
+	steps []byte
 	// history is the current history block, and superseded a version of it.
 	history    []byte
 	superseded nodeEntry
@@ -250,7 +252,7 @@ func (s *DiskSession) loadLevel(e *DiskEngine, target location, depth int) (leve
 		return level, nil
 	}
 	level.cacheKey = 0
-	if level.node, err = s.appendBlock(level.node[:0], read); err != nil {
+	if level.node, _, err = s.appendNode(level.node[:0], read); err != nil {
 		return nil, err
 	}
 	level.cacheKey = read.getCacheKey()
@@ -369,30 +371,34 @@ func (d *diskScan) addTreeEntry(newest *nodeEntry) error {
 	if isShadowed, err := d.addMemtableVersions(newest); err != nil || isShadowed {
 		return err
 	}
-	if newest.generation > d.generation {
-		d.prefetchHistory(*newest)
+	visible, err := d.findCachedVersion(newest)
+	if errors.Is(err, ErrNotCached) {
+		d.prefetchLaterHistory(*newest)
+		visible, err = d.session.findVisibleVersion(d.engine, newest, d.generation)
 	}
-	visible, err := d.session.findVisibleVersion(d.engine, newest, d.generation)
 	if err != nil {
 		return err
 	}
 	return d.addVersion(newest.subkey, visible)
 }
 
-// prefetchHistory queues the history of the leaf's next subkeys, if that of entry is not at hand.
-func (d *diskScan) prefetchHistory(entry nodeEntry) {
+// findCachedVersion is findVisibleVersion as in a non-blocking session.
+func (d *diskScan) findCachedVersion(newest *nodeEntry) (*nodeEntry, error) {
 	s := d.session
-	prefetch := func() (isAtHand bool) {
-		target := findHistory(entry.history, d.generation)
-		return entry.generation <= d.generation || target == 0 || s.prefetchBlock(d.engine.describeBlock(target))
-	}
-	if prefetch() {
-		return
-	}
-	for rest := s.laterEntries; len(rest) > 0; prefetch() {
-		if rest = entry.decodeNext(rest); !s.span.reaches(&entry) {
+	wasNonBlocking := s.IsNonBlocking
+	s.IsNonBlocking = true
+	visible, err := s.findVisibleVersion(d.engine, newest, d.generation)
+	s.IsNonBlocking = wasNonBlocking
+	return visible, err
+}
+
+// prefetchLaterHistory queues the first missing history block of each subkey that follows entry in its leaf.
+func (d *diskScan) prefetchLaterHistory(entry nodeEntry) {
+	for rest := d.session.laterEntries; len(rest) > 0; {
+		if rest = entry.decodeNext(rest); !d.session.span.reaches(&entry) {
 			return
 		}
+		_, _ = d.findCachedVersion(&entry) // The scan gets the same error at that entry.
 	}
 }
 

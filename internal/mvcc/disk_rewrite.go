@@ -156,11 +156,11 @@ func (r *rewriter) addRemoval(bucket uint64, lastRootSegment uint32) error {
 	return nil
 }
 
-// readNode returns the node at target, in r.memory.
-func (r *rewriter) readNode(target location) (node []byte, err error) {
+// readNode returns the node at target, in r.memory, and the length of its block's payload.
+func (r *rewriter) readNode(target location) (node []byte, payloadLength int, err error) {
 	start := len(r.memory)
-	r.memory, err = r.session.appendBlock(r.memory, r.engine.describeBlock(target))
-	return r.memory[start:], err
+	r.memory, payloadLength, err = r.session.appendNode(r.memory, r.engine.describeBlock(target))
+	return r.memory[start:], payloadLength, err
 }
 
 // rewriteNode appends to output the entries that replace those of the node at target, which is 0 for an empty bucket.
@@ -170,11 +170,12 @@ func (r *rewriter) rewriteNode(
 ) (_ []nodeEntry, height int, err error) {
 	node := []byte{0}
 	if target != 0 {
-		if node, err = r.readNode(target); err != nil {
+		var payloadLength int
+		if node, payloadLength, err = r.readNode(target); err != nil {
 			return nil, 0, err
 		}
 		read := r.engine.describeBlock(target)
-		read.segment.garbageBytes += int64(getBlockSize(len(node)) + footerItemBytes)
+		read.segment.garbageBytes += int64(getBlockSize(payloadLength) + footerItemBytes)
 		lowerGeneration(&read.segment.oldestReplacement, max(r.firstReplacement, 1))
 		r.retiredKeys = append(r.retiredKeys, read.getCacheKey())
 	}
@@ -251,7 +252,7 @@ func (r *rewriter) hasVictim(target location, height int) (bool, error) {
 	}
 	start := len(r.memory)
 	defer func() { r.memory = r.memory[:start] }()
-	node, err := r.readNode(target)
+	node, _, err := r.readNode(target)
 	if err != nil || node[0] == 0 {
 		return false, err
 	}
@@ -449,29 +450,33 @@ func (r *rewriter) addBlock(w *segmentWriter, kind itemKind, generation uint64) 
 	if err := r.prepareSegment(w); err != nil {
 		return 0, err
 	}
-	written, err := w.addBlock(kind, r.bucket, r.payload)
+	payload := r.payload
+	if kind != historyItem {
+		payload = w.compressor.compressNode(payload)
+	}
+	written, err := w.addBlock(kind, r.bucket, payload)
 	if err != nil {
 		return 0, err
 	}
 	w.segment.generation = max(w.segment.generation, generation)
-	r.writtenBytes += int64(len(r.payload))
+	r.writtenBytes += int64(len(payload))
 	if r.isCached {
-		r.cacheBlock(w, written)
+		r.cacheBlock(w, written, payload)
 	}
 	return written, nil
 }
 
-// cacheBlock caches r.payload, which w has written last. It evicts others only for a bucket that has a priority.
-func (r *rewriter) cacheBlock(w *segmentWriter, written location) {
+// cacheBlock caches payload, which w has written last. It evicts others only for a bucket that has a priority.
+func (r *rewriter) cacheBlock(w *segmentWriter, written location, payload []byte) {
 	cache := r.engine.pool.cache
-	if r.priority == 0 && !cache.HasRoom(len(r.payload)) {
+	if r.priority == 0 && !cache.HasRoom(len(payload)) {
 		return
 	}
 	priority := r.priority
 	if w.isHistory {
 		priority /= historyPriorityDivisor
 	}
-	cache.Add(w.segment.getCacheKey(written.getOffset()), r.payload, priority)
+	cache.Add(w.segment.getCacheKey(written.getOffset()), payload, priority)
 	cache.PrefetchSlot(w.segment.getCacheKey(w.getOffset()))
 }
 

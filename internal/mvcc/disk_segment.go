@@ -52,6 +52,8 @@ type segment struct {
 	oldestTombstone uint64
 	// filterGeneration is the Generation of the RowFilter with which it was written.
 	filterGeneration uint64
+	// dictionary is that of its compressed nodes, or nil. It is set before the index refers to the segment.
+	dictionary []byte
 
 	// Only the following fields change once the segment is in a view. garbageBytes is the size of the blocks that were
 	// replaced. No version in it was superseded below oldestReplacement, and none at all if that is 0.
@@ -89,13 +91,14 @@ func (s *segment) release() {
 	}
 }
 
-// A footer is a version byte and a sequence of items. An item is a uvarint, with its kind in the lowest two bits and its
+// A footer is a version byte, with dictionaryFooterVersion the dictionary as a field, and a sequence of items. An item is a uvarint, with its kind in the lowest two bits and its
 // argument above, and then its bucket unless it is of historyItem.
 type itemKind uint64
 
 const (
-	footerVersion = 1
-	itemKindBits  = 2
+	footerVersion           = 1
+	dictionaryFooterVersion = 2
+	itemKindBits            = 2
 	// footerItemBytes is the usual size of an item.
 	footerItemBytes = bucketHashBytes + 2
 )
@@ -126,10 +129,17 @@ func appendFooterItem(footer []byte, kind itemKind, bucket uint64, argument int)
 	return binary.LittleEndian.AppendUint64(footer, bucket)[:len(footer)+bucketHashBytes]
 }
 
+func splitFooter(footer []byte) (dictionary, encodedItems []byte) {
+	if footer[0] == dictionaryFooterVersion {
+		return splitField(footer[1:])
+	}
+	return nil, footer[1:]
+}
+
 // appendFooterItems appends the items of the footer of segmentNumber to items.
 func appendFooterItems(items []footerItem, footer []byte, segmentNumber uint32) []footerItem {
 	offset := 0
-	for rest := footer[1:]; len(rest) > 0; {
+	for _, rest := splitFooter(footer); len(rest) > 0; {
 		header, width := binary.Uvarint(rest)
 		rest = rest[width:]
 		item := footerItem{kind: itemKind(header & (1<<itemKindBits - 1))}
@@ -158,7 +168,9 @@ type segmentWriter struct {
 	segment *segment
 	// buffer is aligned, and holds the bytes from segment.byteCount on.
 	buffer []byte
-	footer []byte
+	// footer has the items so far.
+	footer     []byte
+	compressor nodeCompressor
 }
 
 func (w *segmentWriter) getOffset() int { return int(w.segment.byteCount) + len(w.buffer) }
@@ -177,7 +189,8 @@ func (w *segmentWriter) beginSegment(filterGeneration uint64) error {
 	if w.buffer == nil {
 		w.buffer = blockio.AcquireBuffer(min(writeBytes, blockio.AlignUp(e.segmentBytes)))[:0]
 	}
-	w.footer = append(w.footer[:0], footerVersion)
+	w.footer = w.footer[:0]
+	w.compressor.reset()
 	return w.retry(func() error {
 		file, err := e.fs.Create(e.getSegmentPath(e.lastSegmentNumber), vfs.WriteCategoryUnspecified)
 		if err == nil {
@@ -247,6 +260,12 @@ func (w *segmentWriter) finishSegment() error {
 		return nil
 	}
 	finished.footerOffset = int64(w.getOffset())
+	header := []byte{footerVersion}
+	if w.compressor.savedBytes > 0 {
+		finished.dictionary = w.compressor.dictionary
+		header = appendField([]byte{dictionaryFooterVersion}, finished.dictionary)
+	}
+	w.footer = slices.Insert(w.footer, 0, header...)
 	if err := w.writeBlock(w.footer); err != nil {
 		return err
 	}

@@ -31,7 +31,7 @@ var (
 	errStale = errors.New("mvcc: the view has changed")
 )
 
-// ReadPurpose says why blocks are read from the disk. Only those of queries and commits enter the cache.
+// ReadPurpose says why blocks are read from the disk. Only those of queries, commits and a warm-up enter the cache.
 type ReadPurpose int
 
 // ReadForFlush includes compaction, and ReadForTransfer covers backups and copies to peers.
@@ -41,11 +41,12 @@ const (
 	ReadForFlush
 	ReadForTransfer
 	ReadForRestart
+	ReadForWarmUp
 	ReadPurposeCount
 )
 
 func (p ReadPurpose) String() string {
-	return [...]string{"query", "commit", "flush", "transfer", "restart"}[p]
+	return [...]string{"query", "commit", "flush", "transfer", "restart", "warm_up"}[p]
 }
 
 // getMaxBytesInFlight keeps a session's bursts short, because a disk serves its queue in order and queries wait behind them.
@@ -199,6 +200,10 @@ func (s *DiskSession) appendBlock(buffer []byte, read blockRead) ([]byte, error)
 	return buffer, cmp.Or(engineErr, err, errStale)
 }
 
+// LoadMissedBlocks reads, all at once, the blocks for which reads have returned ErrNotCached. It returns no error: a
+// blocking read of the same block does.
+func (s *DiskSession) LoadMissedBlocks() { _ = s.loadPending() }
+
 // loadPending reads the pending blocks. It leaves out those whose segment is gone, and records damage in their engine.
 // It returns any other error.
 func (s *DiskSession) loadPending() (err error) {
@@ -272,6 +277,10 @@ func (s *DiskSession) acceptBlock(read *blockRead, request *blockio.Request) err
 		e.pool.cache.Add(read.getCacheKey(), payload, 0)
 	case ReadForCommit:
 		e.pool.cache.Add(read.getCacheKey(), payload, writerPriority)
+	case ReadForWarmUp:
+		if read.offset != int(read.segment.footerOffset) && e.pool.cache.HasRoom(len(payload)) {
+			e.pool.cache.Add(read.getCacheKey(), payload, 0)
+		}
 	}
 	return nil
 }

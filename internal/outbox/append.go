@@ -28,21 +28,19 @@ type pendingAppend struct {
 
 // appendService implements the methods of AppendService that take transactions.
 type appendService struct {
-	node      *node.Node
-	layout    *entry.Layout
-	metrics   *metrics
-	groups    *groups
-	admission *admission
-	partPacer partPacer
+	node                 *node.Node
+	layout               *entry.Layout
+	metrics              *metrics
+	groups               *groups
+	admission            *admission
+	partPacer, loadPacer appendPacer
 }
 
 func newAppendService(env *environment, groups *groups, admission *admission) *appendService {
-	s := &appendService{
+	return &appendService{
 		node: env.node, layout: env.layout, metrics: env.metrics,
 		groups: groups, admission: admission,
 	}
-	s.partPacer.eventsPerSecond = env.node.Config.Outbox.BackfillEventsPerSecond
-	return s
 }
 
 // Append implements AppendService.
@@ -101,6 +99,9 @@ func (s *appendService) startEncodedAppend(
 		err := s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error {
 			return encode(encoder, rules, skippedCount)
 		})
+		if err == nil {
+			err = s.paceInitialLoad(ctx, encoder.GetSize())
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -106,6 +106,9 @@ func (s *controlService) GetOutboxStatus(_ context.Context, request *genpinv1.Ge
 		status.BackupLocationError = err.Error()
 	}
 	if s.groups.sequencer != nil {
+		if failure := s.groups.sequencer.historyGuard.getFailure(head.Cut); failure != nil {
+			status.BackupLocationError = failure.Message
+		}
 		status.ArchiveError = s.groups.epochClaimer.describeFailures()
 		status.Groups = append(status.Groups, newGroupStatus(s.groups.sequencerRoute.Name, s.groups.sequencer.group, head.ApplyTime))
 		for _, record := range head.GetBackfills() {

@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -45,6 +46,8 @@ type diskMonitor struct {
 	host       *replication.Host
 	failure    atomic.Pointer[apierror.Error]
 	totalBytes atomic.Uint64
+	// spareBytes is the free space above the reserve, at least 1, or 0 if that is unknown.
+	spareBytes atomic.Int64
 	// hasBallast is true once this process has tried to allocate the ballast, and until it removes it.
 	hasBallast bool
 }
@@ -92,6 +95,7 @@ func (m *diskMonitor) readUsage() error {
 	var failure *apierror.Error
 	level := replication.SpaceSufficient
 	reserve := min(limits.MinFreeDiskBytes, usage.TotalBytes/10)
+	m.spareBytes.Store(max(int64(min(usage.AvailBytes, math.MaxInt64))-int64(reserve), 1))
 	if usage.AvailBytes < reserve {
 		level = replication.SpaceLow
 		failure = apierror.New(apierror.DiskFull, "the disk of %s has %d free bytes, and appends need %d", m.node.Name, usage.AvailBytes, reserve)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -135,7 +136,10 @@ func (c *testCluster) checkHeadsAsCoordinator() {
 	for wait.Sleep(c.ctx, 5*time.Millisecond) == nil {
 		for _, client := range c.clients {
 			ctx, cancel := context.WithTimeout(c.ctx, time.Second)
-			if head, _ := client.SyncHead(ctx, &genpinv1.SyncHeadRequest{}); head.GetIsAwaitingHeadCheck() {
+			head, err := client.SyncHead(ctx, &genpinv1.SyncHeadRequest{})
+			// A coordinator leader that knows its history names it in every request, also if the archive has refused the head first.
+			isRefusedByArchive := err != nil && strings.Contains(err.Error(), "but the archive has generation")
+			if head.GetIsAwaitingHeadCheck() || isRefusedByArchive {
 				_, _ = client.SyncHead(ctx, &genpinv1.SyncHeadRequest{HistoryId: c.historyID, NewestGeneration: max(c.newestGeneration.Load(), 1)})
 			}
 			cancel()

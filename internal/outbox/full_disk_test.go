@@ -95,11 +95,15 @@ type diskTest struct {
 }
 
 func startDiskTest(t *testing.T, partitionCount int, diskSizes ...int64) *diskTest {
+	return startDiskTestWith(t, useFrequentListings, partitionCount, diskSizes...)
+}
+
+func startDiskTestWith(t *testing.T, configure func(*testCluster), partitionCount int, diskSizes ...int64) *diskTest {
 	d := &diskTest{capacities: make([]atomic.Int64, len(diskSizes))}
 	for index, size := range diskSizes {
 		d.capacities[index].Store(size)
 	}
-	d.testCluster = startCluster(t, cluster.Shape{OutboxNodeCount: len(diskSizes), PartitionCount: partitionCount}, useFrequentListings, func(c *testCluster) {
+	d.testCluster = startCluster(t, cluster.Shape{OutboxNodeCount: len(diskSizes), PartitionCount: partitionCount}, configure, func(c *testCluster) {
 		c.config.FaultInjection, c.options.segmentBytes = false, 0
 		c.wrapDisk = func(disk vfs.FS) vfs.FS {
 			index := slices.Index(c.disks, disk.(*vfs.MemFS))

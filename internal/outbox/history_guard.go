@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,7 +25,7 @@ const (
 
 // historyGuard tells a new cluster from one that has lost its disks, which look the same to the sequencer. The evidence
 // is in the backup location: a history begins only if that has nothing of the cluster, or an unused restore,
-// and marks the location before its first event is acknowledged. It is not safe for concurrent use.
+// and marks the location before its first event is acknowledged. Only getFailure may be called concurrently.
 // See journal/lost-cluster.md.
 type historyGuard struct {
 	node *node.Node
@@ -32,6 +33,8 @@ type historyGuard struct {
 	fail       func(error)
 	isRecorded bool
 	failureLog rate.Sometimes
+	// failure is that of the latest access to the backup location, or nil once a record has been written.
+	failure atomic.Pointer[apierror.Error]
 }
 
 func newHistoryGuard(n *node.Node, fail func(error)) *historyGuard {
@@ -94,11 +97,23 @@ func (g *historyGuard) writeRecord(ctx context.Context, historyID uint64, write 
 	if err != nil {
 		return g.reportFailure("write", err)
 	}
+	g.failure.Store(nil)
 	return nil
 }
 
 func (g *historyGuard) reportFailure(operation string, err error) error {
 	message := fmt.Sprintf("a new cluster starts only when %s can %s backup_url, which tells it from a cluster that has lost its disks", g.node.Name, operation)
 	g.failureLog.Do(func() { g.node.Logger.Error(message, "error", err) })
-	return apierror.New(apierror.OutboxUnavailable, "%s: %v", message, err)
+	failure := apierror.New(apierror.OutboxUnavailable, "%s: %v", message, err)
+	g.failure.Store(failure)
+	return failure
+}
+
+// getFailure returns why this node could not begin the history, or nil. It is nil once head is past the genesis record,
+// because another leader may have succeeded.
+func (g *historyGuard) getFailure(head *outboxpb.Cut) *apierror.Error {
+	if head != nil && head.Generation != sequencer.GetGenesisGeneration(head) {
+		return nil
+	}
+	return g.failure.Load()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -65,6 +66,9 @@ func TestEmptyClusterWaitsForTheBackupLocation(t *testing.T) {
 
 			result := c.runOnEmptyDisk()
 			c.requireNoHead()
+			require.Eventually(t, func() bool {
+				return strings.Contains(c.getStatus(0).GetBackupLocationError(), mounted)
+			}, time.Minute, 10*time.Millisecond, "status must name the missing location")
 			require.NoError(t, os.Symlink(unmounted+"/", mounted))
 			if filepath.Ext(key) == ".checkpoint" {
 				c.requireRefusedStart(result)
@@ -72,6 +76,7 @@ func TestEmptyClusterWaitsForTheBackupLocation(t *testing.T) {
 			}
 			c.nodes[0].WaitUntilServing()
 			requireCall(c, testClient.Append, newAppend(c.openStream(c.findStreamName(0)), 1, 1))
+			require.NotContains(t, c.getStatus(0).GetBackupLocationError(), "a new cluster")
 		})
 	}
 }

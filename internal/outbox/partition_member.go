@@ -184,9 +184,6 @@ func (m *partitionMember) startTerm(ctx context.Context, number uint64, previous
 	}
 	head, err := m.syncHeadForCheck(ctx, number)
 	if err == nil {
-		err = m.WaitForCommitted(ctx)
-	}
-	if err == nil {
 		err = m.checkSet(ctx, number, head.Cut)
 	}
 	if err == nil {

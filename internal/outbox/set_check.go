@@ -56,7 +56,7 @@ func (m *partitionMember) checkSet(ctx context.Context, term uint64, head *outbo
 	if m.needsSiblingCheck(term) {
 		return m.groups.checkPartitions(ctx, head)
 	}
-	return m.compareWithCut(head)
+	return m.checkPartition(ctx, head)
 }
 
 // needsSiblingCheck is not true in every term, because the check of a sibling waits while this node copies its log.
@@ -67,17 +67,23 @@ func (m *partitionMember) needsSiblingCheck(term uint64) bool {
 // checkPartitions returns HISTORY_MISMATCH if a partition of this set lacks what cut claims.
 func (g *groups) checkPartitions(ctx context.Context, cut *outboxpb.Cut) error {
 	for _, member := range g.allPartitions {
-		if member.compareWithCut(cut) == nil {
-			continue
-		}
-		if err := member.WaitForCommitted(ctx); err != nil {
-			return err
-		}
-		if err := member.compareWithCut(cut); err != nil {
+		if err := member.checkPartition(ctx, cut); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// checkPartition is compareWithCut for the committed entries. Only a mismatch needs a read barrier: a follower or a deposed
+// leader may not have applied them all.
+func (m *partitionMember) checkPartition(ctx context.Context, cut *outboxpb.Cut) error {
+	if m.compareWithCut(cut) == nil {
+		return nil
+	}
+	if err := m.WaitForCommitted(ctx); err != nil {
+		return err
+	}
+	return m.compareWithCut(cut)
 }
 
 // compareWithCut returns HISTORY_MISMATCH unless the applied entries include the position at which cut ends.

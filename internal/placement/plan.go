@@ -4,7 +4,8 @@
 // Invariants of a plan:
 //   - Every shard that had a host keeps one, and no host holds a shard twice.
 //   - A shard's number of replicas changes only if the request asks for that.
-//   - Unless the request names the destinations, the replicas of a shard stay on as many machines as before.
+//   - Unless the request names the destinations, each replica stays at its site, and the replicas of a shard stay on as
+//     many machines as before.
 package placement
 
 import (
@@ -24,6 +25,8 @@ type Host struct {
 	Name string
 	// Machine is equal for hosts that fail together.
 	Machine string
+	// Site is empty in a cluster without sites.
+	Site string
 	// Shards are those that the host is to hold, ascending.
 	Shards []uint32
 	// CanReceive is false for a host that is unreachable or cannot add shards.
@@ -200,7 +203,8 @@ func (p *Planner) moveShards(sources, destinations []*Host, request *genpinv1.Mo
 		destination := p.findDestination(candidates, r.host, r.shard, len(destinations) == 0)
 		if destination == nil {
 			return apierror.NewInvalidField("from", r.host.Name,
-				"no host can take shard %d: each holds it already or shares a machine with a replica of it. Start another host, or name one in to", r.shard)
+				"no host can take shard %d: each holds it already, shares a machine with a replica of it, or is at another site. "+
+					"Start another host, or name one in to", r.shard)
 		}
 		p.addShard(destination, r.shard)
 	}
@@ -217,14 +221,16 @@ func (p *Planner) sortByLoad(hosts []*Host) {
 	})
 }
 
-// findDestination returns the first of candidates that can take shard from source, or nil.
-func (p *Planner) findDestination(candidates []*Host, source *Host, shard uint32, keepsMachines bool) *Host {
+// findDestination returns the first of candidates that can take shard from source, or nil. With keepsRedundancy it
+// skips those at another site, and those with which the shard would be on fewer machines.
+func (p *Planner) findDestination(candidates []*Host, source *Host, shard uint32, keepsRedundancy bool) *Host {
 	for _, candidate := range candidates {
 		isOnUsedMachine := slices.ContainsFunc(p.holders[shard], func(holder *Host) bool {
 			return holder != source && holder.Machine == candidate.Machine
 		})
 		losesMachine := isOnUsedMachine && candidate.Machine != source.Machine
-		if !slices.Contains(p.holders[shard], candidate) && (!keepsMachines || !losesMachine) {
+		reducesRedundancy := losesMachine || candidate.Site != source.Site
+		if !slices.Contains(p.holders[shard], candidate) && (!keepsRedundancy || !reducesRedundancy) {
 			return candidate
 		}
 	}

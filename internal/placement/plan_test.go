@@ -58,6 +58,22 @@ func TestDrainKeepsReplicasOnSeparateMachines(t *testing.T) {
 	require.False(t, hosts[0].IsDrained)
 }
 
+func TestReplicasStayAtTheirSites(t *testing.T) {
+	all := []uint32{0, 1, 2, 3, 4, 5}
+	hosts := newHosts(all, all, all, nil)
+	for index, site := range []string{"east", "north", "west", "east"} {
+		hosts[index].Site = site
+	}
+	planner := NewPlanner(hosts, make([]Usage, len(all)))
+	require.NoError(t, planner.ApplyRequest(rebalanceRequest))
+	require.Equal(t, all, hosts[1].Shards)
+	require.Equal(t, all, hosts[2].Shards)
+	require.Len(t, hosts[3].Shards, 3)
+
+	drain := &genpinv1.MoveShardsRequest{From: []string{"b"}, Shards: hosts[0].Shards[:1]}
+	require.ErrorContains(t, NewPlanner(hosts, make([]Usage, len(all))).ApplyRequest(drain), "at another site")
+}
+
 func TestInvalidRequestsAreRefused(t *testing.T) {
 	for message, request := range map[string]*genpinv1.MoveShardsRequest{
 		"expected from, or to and shards": {To: []string{"b"}},

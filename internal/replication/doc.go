@@ -135,7 +135,8 @@
 //
 // Members campaign in a fixed order, two ticks apart, which makes split votes rare. A closed stream to the leader starts
 // a campaign at once, and pre-votes keep that from deposing a leader that a majority still hears. The timeout doubles
-// after failed elections, so that a vote with a slow fsync eventually counts.
+// after failed elections, so that a vote with a slow fsync eventually counts. A pre-vote that arrives during the leader's
+// lease waits for its end, and in a group of three one with a shorter log starts the receiver's own campaign.
 //
 // Each message carries its sender's leadership.Fitness. At every tick the leader asks leadership.SelectLeader whether
 // another member should lead, and transfers the leadership if so. Proposals wait during a transfer.

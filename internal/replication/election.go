@@ -37,6 +37,10 @@ type electionState struct {
 	campaignTick uint64
 	// preVoteEndTick is when the answers to this member's latest pre-vote are overdue.
 	preVoteEndTick uint64
+	// leaseEndTick is when Raft stops ignoring pre-votes because of the leader's last message. heldPreVote is the latest
+	// one since that message, or nil.
+	leaseEndTick uint64
+	heldPreVote  *message
 	// handoverTerm is that of the latest campaign which a leader has requested.
 	handoverTerm uint64
 
@@ -132,12 +136,59 @@ func (m *member) isBehindLostLink(leader uint64) bool {
 // outranksPreVote reports whether request has crossed this member's own pre-vote, and yields to it. Granting each
 // other's would split the vote, for certain among two voters. The lower id wins unless its log is behind.
 func (m *member) outranksPreVote(request *raftpb.Message) bool {
-	if request.GetType() != raftpb.MsgPreVote || m.tickCount >= m.election.preVoteEndTick || request.GetFrom() < m.id {
+	if m.tickCount >= m.election.preVoteEndTick || request.GetFrom() < m.id {
 		return false
 	}
 	isSameTerm := request.GetTerm() == m.log.hardState.term+1
 	isBehind := entryID{request.GetLogTerm(), request.GetIndex()}.isAfter(m.log.terms.getLast())
 	return isSameTerm && !isBehind
+}
+
+func (m *member) recordLeaderMessage(term uint64) {
+	m.election.lastLeaderTerm = term
+	m.election.leaseEndTick = m.tickCount + uint64(electionTicks*m.getHeartbeatTicks()/heartbeatTicks)
+	m.election.heldPreVote = nil
+	m.resetElectionTimer()
+}
+
+func (m *member) isInLeaderLease() bool {
+	return m.election.leader != raft.None && !m.election.isLeader && m.tickCount < m.election.leaseEndTick
+}
+
+// receivePreVote handles a request of an accepted incarnation. Followers lose their leader at different times, so the first
+// to campaign often finds the other still in the lease, or with a longer log. Either would cost a further timeout. So a request
+// waits for the end of the lease, like a delayed message, and one that must be refused starts this member's own campaign.
+func (m *member) receivePreVote(incoming message) {
+	request := incoming.raft
+	if m.isInLeaderLease() {
+		m.election.heldPreVote = &incoming
+		// Raft would not take the term of a pre-vote (fence.go).
+		m.raiseTerm(request.GetTerm() - 1)
+		return
+	}
+	if m.outranksPreVote(request) {
+		return
+	}
+	m.receiveRaftMessage(request)
+	// With more voters the candidate may win without this member.
+	needsThisVote := m.configuration.voters.getQuorumSize() <= 2
+	isRefused := m.log.terms.getLast().isAfter(entryID{request.GetLogTerm(), request.GetIndex()})
+	isCampaigning := m.tickCount < m.election.preVoteEndTick || m.node.BasicStatus().RaftState == raft.StateCandidate
+	if needsThisVote && isRefused && !isCampaigning && !m.election.isLeader {
+		m.election.campaignTick = m.tickCount
+		m.campaignIfDue()
+	}
+}
+
+func (m *member) releaseHeldPreVote() {
+	held := m.election.heldPreVote
+	if held == nil || m.isInLeaderLease() {
+		return
+	}
+	m.election.heldPreVote = nil
+	if held.incarnation == m.peers[held.from].acceptedIncarnation && m.configuration.members.contains(held.from) {
+		m.receivePreVote(*held)
+	}
 }
 
 func (m *member) observeSoftState(state *raft.SoftState) {
@@ -168,6 +219,11 @@ func (m *member) tickElection() {
 	for range heartbeatTicks / m.getHeartbeatTicks() {
 		m.node.TickQuiesced() //nolint:staticcheck // The only way to expire the leader's lease without Raft's election timer.
 	}
+	m.releaseHeldPreVote()
+	m.campaignIfDue()
+}
+
+func (m *member) campaignIfDue() {
 	if m.tickCount >= m.election.campaignTick {
 		m.resetElectionTimer()
 		if m.configuration.voters.contains(m.id) {

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -28,6 +29,7 @@ type handoverState struct {
 	followers          []leadership.Follower
 	caughtUpTickCounts []int
 	ownMatchIndex      uint64
+	tenure             time.Duration
 	// pastCommitIndexes has the commit index of each earlier tick, the latest first.
 	pastCommitIndexes [electionTicks]uint64
 	nextTransferTick  uint64
@@ -39,6 +41,7 @@ type handoverState struct {
 // transferLeadership hands over to the member that package leadership selects. A leader calls it at every tick.
 func (m *member) transferLeadership() {
 	h := &m.handover
+	h.tenure += m.tickInterval
 	isAbandoned := h.isTransferring && m.node.BasicStatus().LeadTransferee == raft.None
 	if isAbandoned {
 		h.isTransferring = false
@@ -49,7 +52,7 @@ func (m *member) transferLeadership() {
 	m.observeFollowers(fitness)
 	target, defect := leadership.SelectLeader(leadership.Leader{
 		ID: m.id, Fitness: fitness, MatchIndex: h.ownMatchIndex, PreferredID: m.election.preferredLeader,
-		MaxReportAge:  m.election.maxReportAge,
+		MaxReportAge: m.election.maxReportAge, Tenure: h.tenure,
 		IsDiskStalled: len(m.writes.active) > 0 && m.tickCount-m.writes.startTick > stalledWriteTicks,
 	}, h.followers)
 	isRepetition := isAbandoned && defect != leadership.NoDefect && m.tickCount <= h.lastRepetitionTick

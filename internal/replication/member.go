@@ -323,7 +323,9 @@ func (m *member) acceptRaftMessage(incoming message) {
 		m.observeCommit(incoming.committed)
 		m.applyConfiguration()
 	}
-	if m.admitVote(incoming) && !m.outranksPreVote(incoming.raft) {
+	if incoming.raft.GetType() == raftpb.MsgPreVote {
+		m.receivePreVote(incoming)
+	} else if m.admitVote(incoming) {
 		m.receiveRaftMessage(incoming.raft)
 	}
 }
@@ -336,8 +338,7 @@ func (m *member) receiveRaftMessage(incoming *raftpb.Message) {
 		return
 	}
 	if isFromLeader {
-		m.election.lastLeaderTerm = incoming.GetTerm()
-		m.resetElectionTimer()
+		m.recordLeaderMessage(incoming.GetTerm())
 		if messageType == raftpb.MsgHeartbeat && incoming.GetCommit() > m.log.terms.getLast().index {
 			m.err = errLogShortened
 			return

@@ -171,6 +171,8 @@ func startStalledReplica(t *testing.T) *stalledReplica {
 	f := newFixture(t, genpinv1.Store_STORE_FEATURE, enableDiskEngine)
 	f.first.startProcess()
 	f.AppendLive(f.NewPut(cachedKey, "a", "first"), f.NewPut(uncachedKey, "a", "second"))
+	// This row makes the key a tree, whose leaves a start does not read.
+	f.AppendLive(f.NewPut(uncachedKey, "b", strings.Repeat("x", 64<<10)))
 	f.first.waitForCheckpoint()
 	f.first.Stop()
 	f.ForgetReport(f.first.name)
@@ -218,6 +220,18 @@ func (r *stalledReplica) receiveResponse(t *testing.T) string {
 	return fmt.Sprint(response.Id, response.PostponedQueries, results)
 }
 
+func TestRestartedReplicaFillsItsCache(t *testing.T) {
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, enableDiskEngine)
+	f.first.startProcess()
+	head := f.AppendLive(f.NewPut(cachedKey, "a", "value"))
+	f.first.waitForCheckpoint()
+	f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
+	f.WaitUntil("the cache has a block", func() bool { return f.first.getMetric("cached_bytes", "") > 0 })
+	f.first.waitForHead()
+	f.first.RequireCorrect(head, head)
+	require.Zero(t, f.first.getMetric("disk_reads_total", "query"))
+}
+
 func TestCacheMissDelaysNoOtherRead(t *testing.T) {
 	r := startStalledReplica(t)
 	mixed := r.buildRequest(1, cachedKey, uncachedKey, cachedKey)
@@ -241,6 +255,41 @@ func TestExcessBatchesAreRefused(t *testing.T) {
 	for range host.MaxConcurrentBatches {
 		require.Equal(t, "1 [] [second]", r.receiveResponse(t))
 	}
+}
+
+// Adjacent blocks that a batch waits for together are one read.
+func TestLookupsOfABatchWaitTogetherForTheirHistory(t *testing.T) {
+	const keyCount = 20
+	f := newFixture(t, genpinv1.Store_STORE_FEATURE, enableDiskEngine)
+	putKeys := func(value string) (generation uint64) {
+		var puts []*genpinv1.Mutation
+		for index := range keyCount {
+			puts = append(puts, f.NewPut(fmt.Sprint("key", index), "a", value))
+		}
+		return f.AppendLive(puts...)
+	}
+	request := &genpinv1.StoreReadRequest{AcceptsParts: true}
+	generation := putKeys("old")
+	putKeys("new")
+	for index := range keyCount {
+		request.Lookups = append(request.Lookups, &genpinv1.Lookup{Generation: generation, Key: fmt.Append(nil, "key", index), ScanLimit: 1})
+	}
+	// No block fits this cache.
+	f.Config.GetStore(cluster.StoreFeature).CacheSize = 1
+	f.first.startProcess()
+	f.first.waitForHead()
+	f.first.waitForCheckpoint()
+
+	stream, err := f.first.Client.Read(t.Context(), grpc.WaitForReady(true))
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(request))
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.Len(t, response.Lookups, keyCount)
+	for _, result := range response.Lookups {
+		require.Equal(t, "old", string(result.Rows[0].Value))
+	}
+	require.EqualValues(t, 2, f.first.getMetric("disk_reads_total", "query"), "one read of the roots, and one of their history")
 }
 
 func TestHistoryOnDiskHasNoDefaultBudget(t *testing.T) {

@@ -202,6 +202,33 @@ func TestAddedShardSurvivesRestart(t *testing.T) {
 	f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
 }
 
+func TestPointReadsDoNotWaitForTheSlowSearchesOfTheirBatch(t *testing.T) {
+	f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
+	f.first.startProcess()
+	f.appendToEveryShard()
+	head := f.first.waitForHead()
+	request := f.BuildRequest(head)
+	request.Lookups = append(request.Lookups, &genpinv1.Lookup{Generation: head, Key: []byte("absent"), Subkeys: [][]byte{nil}})
+	request.Searches[0].Exact = true
+	expected, err := f.first.SendRequest(request)
+	require.NoError(t, err)
+
+	request.AcceptsParts = true
+	stream, err := f.first.Client.Read(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, stream.Send(request))
+	first, err := stream.Recv()
+	require.NoError(t, err)
+	require.EqualExportedValues(t, expected.Lookups, first.Lookups)
+	require.Empty(t, first.Searches)
+	require.Len(t, first.PostponedQueries, len(request.Searches))
+	require.EqualValues(t, len(request.Lookups), first.PostponedQueries[0])
+	second, err := stream.Recv()
+	require.NoError(t, err)
+	require.Empty(t, second.Lookups)
+	require.EqualExportedValues(t, expected.Searches, second.Searches)
+}
+
 // A gateway that knows no hosts lists no shards, and would count the host's documents once for each shard.
 func TestSearchMustListShardsOfHost(t *testing.T) {
 	f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)

@@ -1,11 +1,13 @@
 package store_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,6 +17,32 @@ import (
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/storekit"
 )
+
+func TestEmptyReplicaWaitsForABusyPeer(t *testing.T) {
+	f := newHostFixture(t, genpinv1.Store_STORE_FEATURE, 1, func(*cluster.Config) {})
+	f.first.startProcess()
+	// The rows exceed the flow control window of a stream, so a transfer that is not read keeps its slot.
+	for index := range 128 {
+		f.AppendLive(f.NewPut(fmt.Sprint("row-", index), "", strings.Repeat("x", 2*smallHistoryBudget)))
+	}
+	head := f.first.waitForHead()
+	transfers, endTransfers := context.WithCancel(t.Context())
+	defer endTransfers()
+	request := &genpinv1.FetchCheckpointRequest{HistoryId: f.GetReport(f.first.name).HistoryId}
+	for range 2 {
+		stream, err := genpinv1.NewCheckpointServiceClient(nodetest.Dial(t, f.Config, f.first.name)).FetchCheckpoint(transfers, request)
+		require.NoError(t, err)
+		_, err = stream.Recv()
+		require.NoError(t, err)
+	}
+
+	f.second.startProcess()
+	f.WaitForPhase(f.second.name, genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING)
+	require.Never(t, func() bool { return f.GetReport(f.second.name).GetDurableGeneration() > 0 }, 2*time.Second, 50*time.Millisecond)
+	endTransfers()
+	f.WaitUntil("the replica is copied", func() bool { return f.second.getMetric("restores_total", "peer") == 1 })
+	f.second.RequireCorrect(head, f.second.waitForHead())
+}
 
 func TestSlowTransfersDoNotPauseTheReplica(t *testing.T) {
 	// The rows exceed the flow control window of a stream, so the sender blocks with its snapshot open.

@@ -58,7 +58,6 @@ const (
 	SearchVector                = 2
 	SearchK                     = 3
 	SearchFilters               = 4
-	SearchIncludeValues         = 5
 	SearchShards                = 6
 	SearchSplitCount            = 20
 	SearchValuesAfterGeneration = 7
@@ -67,6 +66,7 @@ const (
 	SearchVectorName            = 10
 	SearchExact                 = 11
 	SearchText                  = 13
+	SearchHitLimit              = 14
 
 	LabelSetLabels       = 1
 	LabelSetName         = 2
@@ -100,11 +100,10 @@ const (
 	MutationDelete = 4
 )
 
-// Fields of Document. StoredDocument has the same numbers for its labels and text.
+// Fields of Document. StoredDocument has the same number for its text.
 const (
 	DocumentID         = 1
 	DocumentGeneration = 2
-	DocumentLabels     = 4
 	DocumentText       = 5
 	DocumentVector     = 6
 )

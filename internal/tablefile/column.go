@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strconv"
@@ -31,7 +32,7 @@ const (
 	commaFractionSyntax
 	// groupedSyntax is "1.200" in such a file, which may be a thousand times that.
 	groupedSyntax
-	// exponentSyntax is "8.94902E+18", as a spreadsheet shortens a long number.
+	// exponentSyntax is "8.94902E+18", "1e+05" or "1.2E7", as programs print a float. "12e3" may be a hexadecimal id.
 	exponentSyntax
 	numberListSyntax
 	jsonSyntax
@@ -67,6 +68,8 @@ type column struct {
 	exponentRow string
 	groupedRow  string
 	textRow     string
+	// inexactIDMagnitude is the smallest number that may be a rounded id, or 0 unless the column is an id with floats.
+	inexactIDMagnitude float64
 	// unusableErr is set if a file has the column in a type that cannot be read, or lacks it.
 	unusableErr error
 }
@@ -106,7 +109,7 @@ func classifyNumber(text []byte) syntax {
 	if _, err := strconv.ParseInt(string(rest[1:]), 10, 16); err != nil || rest[0] != 'e' && rest[0] != 'E' {
 		return 0
 	}
-	if bytes.HasPrefix(rest, []byte("E+")) {
+	if bytes.ContainsAny(unsigned, ".,+") {
 		found |= exponentSyntax
 	}
 	return found
@@ -211,11 +214,30 @@ func (c *column) getKind() mapping.Kind {
 // useAsID keeps the texts of a column with fractions, because "1.10" and "1.1" may be different ids.
 func (c *column) useAsID() error {
 	if c.exponentRow != "" && c.syntax&^anyNumberSyntax == 0 {
-		return fmt.Errorf("%s: column %q is part of an id, but a spreadsheet has rounded its value to an exponent; "+
+		return fmt.Errorf("%s: column %q is part of an id, but its value has an exponent, and may have been rounded; "+
 			"format the column as text, and fill it again from its source", c.exponentRow, c.name)
 	}
-	if c.syntax&anyFractionSyntax != 0 {
+	switch {
+	case c.syntax&anyFractionSyntax != 0:
 		c.syntax |= textSyntax
+	case c.syntax&^anyNumberSyntax != 0:
+	case c.syntax&float32Syntax != 0:
+		c.inexactIDMagnitude = values.MaxExactFloat32Integer
+	case c.syntax&(wholeFloatSyntax|float64Syntax) != 0:
+		c.inexactIDMagnitude = values.MaxExactInteger
+	}
+	return nil
+}
+
+// checkID refuses an id that has been a float, and is so large that several integers round to it.
+func (c *column) checkID(text []byte) error {
+	if c.inexactIDMagnitude == 0 {
+		return nil
+	}
+	// A text that is no number gives 0, and is left to appendNormalized.
+	if number, _ := strconv.ParseFloat(string(text), 64); math.Abs(number) >= c.inexactIDMagnitude {
+		return fmt.Errorf("the column is part of an id, but has floats, and %s may have been rounded; "+
+			"fill it again from its source, as integers or text", text)
 	}
 	return nil
 }

@@ -57,11 +57,13 @@ func isMetadata(relativePath string) bool {
 
 // checkTableFormat refuses the directories of table formats, whose files include deleted rows, and of a running job.
 func checkTableFormat(location, relativePath string) error {
-	switch first, _, _ := strings.Cut(relativePath, "/"); first {
-	case "_delta_log", ".hoodie":
-		return fmt.Errorf("%s has %s, so its files can hold deleted rows; export the table as plain Parquet", location, first)
-	case "_temporary":
-		return fmt.Errorf("%s has _temporary, so the job that writes it has not finished", location)
+	for element := range strings.SplitSeq(relativePath, "/") {
+		switch element {
+		case "_delta_log", ".hoodie":
+			return fmt.Errorf("%s has %s, so its files can hold deleted rows; export the table as plain Parquet", location, element)
+		case "_temporary":
+			return fmt.Errorf("%s has _temporary, so the job that writes it has not finished", location)
+		}
 	}
 	return nil
 }

@@ -6,12 +6,14 @@ package tablefile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
@@ -106,6 +108,9 @@ func detectFormat(ctx context.Context, input *file) (format, error) {
 	if _, err := reader.ReadAt(magic, 0); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	if input.size == 0 && strings.HasSuffix(input.name, ".parquet") {
+		return nil, errors.New("the file is empty, so the job that writes it has not finished")
+	}
 	switch string(magic) {
 	case "PAR1":
 		return parquetFormat{input}, nil
@@ -131,6 +136,7 @@ func (t *Table) ListColumns() (columns []mapping.Column) {
 	for _, found := range t.columns {
 		columns = append(columns, mapping.Column{
 			Name: found.name, Type: mapping.Type{Kind: found.getKind()}, TypeModifier: int32(found.dimension),
+			IsSchemaless: true,
 		})
 	}
 	return columns
@@ -185,7 +191,7 @@ type Batch struct {
 // LocateRow returns the file and the row or line number of Rows[index].
 func (b *Batch) LocateRow(index int) string { return b.format.locateRow(b.rowNumbers[index]) }
 
-func (b *Batch) addRow(rowNumber int64, texts [][]byte, columns []mapping.Column) (err error) {
+func (b *Batch) addRow(rowNumber int64, texts [][]byte, columns []*column, kinds []mapping.Kind) (err error) {
 	firstIndex := len(b.values)
 	for index, text := range texts {
 		if text == nil {
@@ -193,8 +199,9 @@ func (b *Batch) addRow(rowNumber int64, texts [][]byte, columns []mapping.Column
 			continue
 		}
 		start := len(b.texts)
-		if b.texts, err = appendNormalized(b.texts, text, columns[index].Type.Kind); err != nil {
-			return fmt.Errorf("%s: column %q: %w", b.format.locateRow(rowNumber), columns[index].Name, err)
+		b.texts, err = appendNormalized(b.texts, text, kinds[index])
+		if err = cmp.Or(err, columns[index].checkID(text)); err != nil {
+			return fmt.Errorf("%s: column %q: %w", b.format.locateRow(rowNumber), columns[index].name, err)
 		}
 		b.values = append(b.values, mapping.Value{State: mapping.Present, Text: b.texts[start:len(b.texts):len(b.texts)]})
 		b.byteCount += len(text)
@@ -214,10 +221,11 @@ func (b *Batch) newSuccessor(fileFormat format) *Batch {
 
 // ReadBatches calls visit with all rows, in order. visit owns its batch. The same files always give the same batches.
 func (t *Table) ReadBatches(ctx context.Context, visit func(*Batch) error) error {
-	columns := t.ListColumns()
 	var names []string
-	for _, found := range columns {
-		names = append(names, found.Name)
+	var kinds []mapping.Kind
+	for _, found := range t.columns {
+		names = append(names, found.name)
+		kinds = append(kinds, found.getKind())
 	}
 	batch := &Batch{}
 	for fileIndex, fileFormat := range t.formats {
@@ -230,9 +238,11 @@ func (t *Table) ReadBatches(ctx context.Context, visit func(*Batch) error) error
 		batch = batch.newSuccessor(fileFormat)
 		err := fileFormat.readRows(ctx, names, func(rowNumber int64, texts [][]byte) error {
 			for index, text := range partitionTexts {
-				texts[index] = text
+				if texts[index] == nil {
+					texts[index] = text
+				}
 			}
-			if err := batch.addRow(rowNumber, texts, columns); err != nil {
+			if err := batch.addRow(rowNumber, texts, t.columns, kinds); err != nil {
 				return err
 			}
 			if len(batch.Rows) < maxBatchRowCount && batch.byteCount < maxBatchBytes {

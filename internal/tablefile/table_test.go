@@ -130,21 +130,24 @@ func TestBadInputNamesItsRowAndCause(t *testing.T) {
 	parquetContent, err := os.ReadFile("testdata/same/pandas.parquet")
 	require.NoError(t, err)
 	for content, expected := range map[string]string{
-		"id,a\n1,2\n3\n":              "input:3: the row has 1 cells, but the header has 2",
-		"id,a\n1,2\n3,#N/A\n":         `input:3: column "a": the value is #N/A`,
-		"id,a\n1,x\n2,caf\xe9\n":      `input:3: column "a": the value is not UTF-8`,
-		"id,a\n1,\"x\\\"y\"\n":        "input:2: extraneous or missing",
-		"id,a\n1,2\n8.94902E+18,3\n":  `input:3: column "id" is part of an id, but a spreadsheet has rounded`,
-		"id;a\n1;7\n2;1.200\n":        `input:3: column "a" has a number like 1.200`,
-		"id,a\r1,2\r":                 "CR alone",
-		"id,id\n1,2\n":                `input:1: the header has column "id" twice`,
-		"{\"id\": 1}\n\n{\"id\": ":    "input:3: expected one JSON object",
-		`{"id": 1} {"id": 2}`:         "input:1: expected one JSON object on the line: text follows",
-		`{"id": 1, "id": 2}`:          "duplicate",
-		`[{"id": 1}]`:                 "not a list",
-		"PK\x03\x04":                  "workbook",
-		"\x1f\x8b\x08":                "unexpected EOF",
-		string(parquetContent[:1000]): "input is incomplete or damaged",
+		"id,a\n1,2\n3\n":                "input:3: the row has 1 cells, but the header has 2",
+		"id,a\n1,2\n3,#N/A\n":           `input:3: column "a": the value is #N/A`,
+		"id,a\n1,x\n2,caf\xe9\n":        `input:3: column "a": the value is not UTF-8`,
+		"id,a\n1,\"x\\\"y\"\n":          "input:2: extraneous or missing",
+		"id,a\n1,2\n8.94902E+18,3\n":    `input:3: column "id" is part of an id, but its value has an exponent`,
+		"id\n99999\n1e+05\n":            `input:3: column "id" is part of an id, but its value has an exponent`,
+		"id\n1.0\n1.2345678E7\n":        `input:3: column "id" is part of an id, but its value has an exponent`,
+		"id\n1.0\n9007199254740992.0\n": `input:3: column "id": the column is part of an id, but has floats`,
+		"id;a\n1;7\n2;1.200\n":          `input:3: column "a" has a number like 1.200`,
+		"id,a\r1,2\r":                   "CR alone",
+		"id,id\n1,2\n":                  `input:1: the header has column "id" twice`,
+		"{\"id\": 1}\n\n{\"id\": ":      "input:3: expected one JSON object",
+		`{"id": 1} {"id": 2}`:           "input:1: expected one JSON object on the line: text follows",
+		`{"id": 1, "id": 2}`:            "duplicate",
+		`[{"id": 1}]`:                   "not a list",
+		"PK\x03\x04":                    "workbook",
+		"\x1f\x8b\x08":                  "unexpected EOF",
+		string(parquetContent[:1000]):   "input is incomplete or damaged",
 		"id\n\"" + strings.Repeat("x", maxRowBytes+sampleBytes): "a quote is not closed",
 	} {
 		_, err := readNodes(t, "id", writeFile(t, content))
@@ -155,10 +158,33 @@ func TestBadInputNamesItsRowAndCause(t *testing.T) {
 }
 
 func TestDirectoryOfAnUnfinishedJobIsRefused(t *testing.T) {
-	directory := filepath.Dir(writeFile(t, "id\n1\n"))
-	require.NoError(t, os.Mkdir(filepath.Join(directory, "_temporary"), 0o700))
-	_, err := readNodes(t, "id", directory)
-	assert.ErrorContains(t, err, "has not finished")
+	for _, emptyPath := range []string{"_temporary/part-1", "month=7/_temporary/0/part-1", "part-1.parquet"} {
+		directory := filepath.Dir(writeFile(t, "id\n1\n"))
+		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(directory, emptyPath)), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(directory, emptyPath), nil, 0o600))
+		_, err := readNodes(t, "id", directory)
+		assert.ErrorContains(t, err, "has not finished", emptyPath)
+	}
+}
+
+func TestParquetFloatThatMayBeARoundedIDIsRefused(t *testing.T) {
+	type sourceRow struct {
+		Single float32 `parquet:"single"`
+		Double float64 `parquet:"double"`
+	}
+	path := writeFile(t, "")
+	require.NoError(t, parquet.WriteFile(path, []sourceRow{{1<<24 - 1, 1<<53 - 1}, {1 << 24, 1 << 53}}))
+	for _, name := range []string{"single", "double"} {
+		_, err := readNodes(t, name, path)
+		assert.ErrorContains(t, err, fmt.Sprintf("row 2: column %q: the column is part of an id, but has floats", name))
+	}
+}
+
+func TestRowOverridesTheValueOfItsDirectory(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.Mkdir(filepath.Join(directory, "month=7"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "month=7", "rows"), []byte(`{"id": 1, "month": 8}`+"\n"+`{"id": 2}`), 0o600))
+	requireNodes(t, `[{"id": 1, "month": 8}, {"id": 2, "month": 7}]`, "id", directory)
 }
 
 func TestObjectsGiveTheSameRows(t *testing.T) {

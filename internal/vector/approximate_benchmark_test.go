@@ -170,7 +170,7 @@ func readVectorSet(b *testing.B, prefix string) (rows, queries [][]float32) {
 }
 
 // BenchmarkApproximateSearch searches the sets of GENPIN_VECTOR_SETS, as BenchmarkRealVectors does. The filtered
-// queries are calibrated to a recall of 0.95.
+// queries are calibrated to a recall of 0.95. The results of "curve" are in journal/recall-against-cost.csv.
 func BenchmarkApproximateSearch(b *testing.B) {
 	for _, prefix := range filepath.SplitList(os.Getenv("GENPIN_VECTOR_SETS")) {
 		b.Run(filepath.Base(prefix), func(b *testing.B) {
@@ -180,6 +180,11 @@ func BenchmarkApproximateSearch(b *testing.B) {
 			f.setQueries(queries, nil)
 			f.measureLoneQueries(b, "recall=0.95", f.calibrateEffort(0.95))
 			f.measureLoneQueries(b, "recall=0.99", f.calibrateEffort(0.99))
+			b.Run("curve", func(b *testing.B) {
+				for _, effort := range []int{16, 20, 24, 28, 32, 36, 40, 48, 56, MaxEffort} {
+					f.measureLoneQueries(b, fmt.Sprint("effort=", effort), effort)
+				}
+			})
 			b.Run("filter", func(b *testing.B) {
 				for _, divisor := range []int{2, 10, 30, 100, 1000} {
 					f.setQueries(queries[:2*calibrationCount], [][]string{{fmt.Sprintf("s%d=0", divisor)}})

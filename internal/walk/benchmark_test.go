@@ -33,6 +33,8 @@ func newShardedGraph(b *testing.B) *shardedGraph {
 	return &graph
 }
 
+func (*shardedGraph) LoadMissedBlocks() bool { return false }
+
 func (g *shardedGraph) GetReader(key []byte, _ uint64) mvcc.Reader {
 	return g[cluster.GetKeyBytesShard(key, len(g))]
 }

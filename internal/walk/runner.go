@@ -35,6 +35,9 @@ const (
 type Source interface {
 	// GetReader returns the engine of key's shard, or nil if this host cannot serve that shard at generation.
 	GetReader(key []byte, generation uint64) mvcc.Reader
+	// LoadMissedBlocks reads the blocks for which the readers have returned mvcc.ErrNotCached, or returns false if the
+	// walks must not wait for that. After a bounded number of calls, the readers no longer return that error.
+	LoadMissedBlocks() bool
 }
 
 // Runner runs walks on a graph host. The zero value is ready, and one goroutine at a time may use it.
@@ -63,7 +66,7 @@ type hostWalk struct {
 	failure *apierror.Error
 	// isAbandoned is set if the walk exceeded a limit. The gateway repeats it, and so names the request's own field.
 	isAbandoned bool
-	// isPostponed is set if a read has returned mvcc.ErrNotCached.
+	// isPostponed is set while the walk needs a block for which a read has returned mvcc.ErrNotCached.
 	isPostponed bool
 	// isActive is set while the walk can advance on this host.
 	isActive  bool
@@ -97,6 +100,7 @@ func (r *Runner) AppendResults(response []byte, requests [][]byte, source Source
 		}
 		for r.planRound(walks, source) {
 			r.readRound()
+			resumeWalks(walks, source)
 		}
 		for index := range walks {
 			if walks[index].isPostponed {
@@ -110,7 +114,22 @@ func (r *Runner) AppendResults(response []byte, requests [][]byte, source Source
 	return response
 }
 
-// ListPostponed returns the indexes of the walks for which a reader has returned mvcc.ErrNotCached in the last
+// resumeWalks waits once for all the blocks that a round has missed, if source allows that.
+func resumeWalks(walks []hostWalk, source Source) {
+	hasMissed := false
+	for index := range walks {
+		hasMissed = hasMissed || walks[index].isPostponed
+	}
+	if !hasMissed || !source.LoadMissedBlocks() {
+		return
+	}
+	for index := range walks {
+		walk := &walks[index]
+		walk.isActive, walk.isPostponed = walk.isActive || walk.isPostponed, false
+	}
+}
+
+// ListPostponed returns the indexes of the walks that could not wait for a block in the last
 // AppendResults. They are valid until the next.
 func (r *Runner) ListPostponed() []int { return r.postponed }
 
@@ -201,8 +220,11 @@ func (r *Runner) readFetch(fetch *hostFetch) {
 	lookup.ByteLimit = min(lookup.ByteLimit, budget)
 	lookup.VersionLimit = min(lookup.VersionLimit, budget/skippedVersionCost)
 	err := readLookup(fetch.reader, walk.generation, lookup, &r.rows, &r.result)
+	if errors.Is(err, mvcc.ErrNotCached) {
+		walk.isPostponed = true
+		return
+	}
 	r.spendBudget(walk, lookupCost+r.rows.Len()*rowCost+r.rows.GetByteCount()+r.rows.SkippedCount*skippedVersionCost)
-	walk.isPostponed = walk.isPostponed || errors.Is(err, mvcc.ErrNotCached)
 	if err == nil && walk.walker.AddResult(fetch.index, &r.result) {
 		walk.isActive = true
 	}

@@ -3,6 +3,7 @@ package walk
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,6 +57,8 @@ func (h *testHost) writeEdges(generation uint64, source, prefix string, count in
 		h.applyMutation(generation, mvcc.Mutation{Key: []byte(source), Subkey: fmt.Append(nil, prefix, index), Delete: isDelete})
 	}
 }
+
+func (*testHost) LoadMissedBlocks() bool { return false }
 
 func (h *testHost) GetReader(key []byte, _ uint64) mvcc.Reader {
 	if h.isLocal != nil && !h.isLocal(key) {
@@ -411,4 +414,43 @@ func FuzzHostMessages(f *testing.F) {
 		_, _ = walker.AddHostResult(encoded)
 		host.continueWalk(&walker, nil)
 	})
+}
+
+// uncachedGraph is a Source whose keys return mvcc.ErrNotCached until LoadMissedBlocks has followed such a read.
+type uncachedGraph struct {
+	mvcc.Reader
+	isLoaded   map[string]bool
+	missedKeys []string
+	waitCount  int
+}
+
+func (g *uncachedGraph) GetReader([]byte, uint64) mvcc.Reader { return g }
+
+func (g *uncachedGraph) Scan(key []byte, generation uint64, options mvcc.ScanOptions, rows *mvcc.Rows) (bool, error) {
+	if !g.isLoaded[string(key)] {
+		g.missedKeys = append(g.missedKeys, string(key))
+		return false, mvcc.ErrNotCached
+	}
+	return g.Reader.Scan(key, generation, options, rows)
+}
+
+func (g *uncachedGraph) LoadMissedBlocks() bool {
+	for _, key := range g.missedKeys {
+		g.isLoaded[key] = true
+	}
+	g.waitCount++
+	return true
+}
+
+func TestWalksWaitOnceForEachHop(t *testing.T) {
+	graph, query := newAccount(10, 8)
+	host := newTestHost(t, graph)
+	var walker Walker
+	walker.Start(query, &host.pool)
+	requests := slices.Repeat([][]byte{walker.AppendHostRequest(nil, readGeneration)}, 3)
+	expected := host.runner.AppendResults(nil, requests, host)
+
+	source := &uncachedGraph{Reader: host.engine, isLoaded: map[string]bool{}}
+	require.Equal(t, expected, host.runner.AppendResults(nil, requests, source))
+	require.Equal(t, len(query.EdgeTypes)+1, source.waitCount)
 }

@@ -56,6 +56,20 @@ def test_calls_leave_the_nearest_site_only_while_it_does_not_answer() -> None:
     assert pick_sites(pool) == {"a"}
 
 
+def test_gateways_that_read_other_sites_get_only_probes_unless_all_do() -> None:
+    pool = new_pool()
+    for endpoint in pool.endpoints[:3]:
+        endpoint.reads_other_sites = True
+    assert pick_sites(pool) == {"b"}
+    probed = [endpoint for _ in range(20) if (endpoint := pool.pick_probe(NOW, pool.endpoints[3]))]
+    assert [endpoint.site for endpoint in probed] == ["a"]
+    pool.record_answer(probed[0], 0.5, NOW)
+    assert pick_sites(pool) == {"b"}
+    for endpoint in pool.endpoints:
+        endpoint.reads_other_sites = True
+    assert pick_sites(pool) == {"a"}
+
+
 def test_last_attempt_after_rejections_goes_to_the_next_site() -> None:
     call = Call(new_pool(), READ_METHOD, b"", NOW + 5)
     endpoint = call.start(NOW)

@@ -60,6 +60,11 @@ func (s *suite) requireMarks(name string, floor, head uint64) {
 func testHoldsDocumentsWithoutVector(s *suite) {
 	s.skipUnlessDocumentCapability(storekit.DocumentsWithoutVector)
 	s.EnableDocumentsWithoutVector()
+	s.requireCorrectAcrossRestart()
+}
+
+// requireCorrectAcrossRestart checks every generation of random data, and again after a restart and further writes.
+func (s *suite) requireCorrectAcrossRestart() {
 	head, stop := s.startWithData(40)
 	s.reader.RequireCorrect(1, head)
 	stop()

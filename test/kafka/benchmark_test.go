@@ -87,8 +87,8 @@ func BenchmarkCapture(b *testing.B) {
 	for _, variant := range []string{"json", "avro", "debezium", "debezium-schemas"} {
 		b.Run(variant, func(b *testing.B) {
 			servers := startBroker(b)
-			servers.createTopic("usage", benchmarkPartitions)
-			servers.createTopic("shop.transaction", 1)
+			servers.createTopic("usage", benchmarkPartitions, nil)
+			servers.createTopic("shop.transaction", 1, nil)
 			producer, err := kgo.NewClient(kgo.SeedBrokers(servers.brokerAddress),
 				kgo.ProducerBatchCompression(kgo.Lz4Compression()))
 			require.NoError(b, err)
@@ -103,6 +103,7 @@ func BenchmarkCapture(b *testing.B) {
 					`"data_collections":[{"data_collection":"public.usage","event_count":%d}]}`,
 					position, time.Now().UnixMilli(), changeCount))
 			}
+			produce("shop.transaction", nil, []byte(formatNotification("SKIPPED", 0, "")))
 			encodeRow, environment := newRowEncoder(b, variant == "avro")
 			envelopeSchema := formatEnvelopeSchema()
 			for index := range *recordCount {

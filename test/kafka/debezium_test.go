@@ -204,7 +204,7 @@ func TestEachGenerationIsOneCommitThroughKillsOfBrokerConnectorAndCapture(t *tes
 	}
 	t.Parallel()
 	servers := startBroker(t)
-	servers.createTopic("shop.transaction", 1)
+	servers.createTopic("shop.transaction", 1, nil)
 	database := postgrestest.Start(t, "timezone=UTC")
 	database.CreateVectorExtension()
 	connection, err := pgx.Connect(t.Context(), database.URL)

@@ -32,6 +32,12 @@ func formatEnvelope(operation, before, after, sourceFields, otherFields string) 
 		before, after, operation, sourceFields, otherFields)
 }
 
+// formatNotification takes the fields of additional_data.
+func formatNotification(notificationType string, timestamp int, fields string) string {
+	return fmt.Sprintf(`{"aggregate_type": "Initial Snapshot", "type": %q, "timestamp": %d, "additional_data": {%s}}`,
+		notificationType, timestamp, fields)
+}
+
 func (f *fixture) produceChange(id int, operation, before, after string) {
 	f.produce(fmt.Sprintf(`{"id": %d}`, id), formatEnvelope(operation, before, after, "", ""))
 }
@@ -75,12 +81,18 @@ func testStopAndSnapshot(t *testing.T, f *fixture) {
 	// mutex guards position, the end of the source's log.
 	var mutex sync.Mutex
 	position := 100
-	produceSnapshot := func(id int) {
+	produceSnapshot := func(ids ...int) {
 		mutex.Lock()
 		defer mutex.Unlock()
 		position++
-		source := fmt.Sprintf(`, "snapshot": "last", "lsn": %d`, position)
-		f.produce("", formatEnvelope("r", "null", fmt.Sprintf(`{"id": %d, "note": "read"}`, id), source, ""))
+		f.produceTo("shop.transaction", 0, "", formatNotification("STARTED", position, ""))
+		source := fmt.Sprintf(`, "snapshot": "true", "lsn": %d`, position)
+		for _, id := range ids {
+			row := fmt.Sprintf(`{"id": %d, "note": "read"}`, id)
+			f.produce("", formatEnvelope("r", "null", row, source, fmt.Sprintf(`, "ts_ms": %d`, position)))
+		}
+		f.produceTo("shop.transaction", 0, "", formatNotification("TABLE_SCAN_COMPLETED", position, fmt.Sprintf(
+			`"scanned_collection": "public.usage", "status": "SUCCEEDED", "total_rows_scanned": "%d"`, len(ids))))
 	}
 	startHeartbeats := func() (stop func()) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -110,4 +122,6 @@ func testStopAndSnapshot(t *testing.T, f *fixture) {
 	produceSnapshot(2)
 	f.requireFeatures("2", map[string]any{"note": "read"})
 	f.requireFeatures("1", nil)
+	produceSnapshot()
+	f.requireFeatures("2", nil)
 }

@@ -31,6 +31,8 @@ type fixture struct {
 	name     string
 	broker   *kfake.Cluster
 	producer *kgo.Client
+	// brokerAddresses are those of broker, or of Apache Kafka.
+	brokerAddresses []string
 }
 
 // newFixture starts a broker whose topic "usage" has two partitions.
@@ -39,34 +41,35 @@ func newFixture(t testing.TB, genpin *genpinCluster, brokerOptions ...kfake.Opt)
 	require.NoError(t, err)
 	t.Cleanup(broker.Close)
 	name := strings.ToLower(t.Name()[strings.LastIndex(t.Name(), "/")+1:])
-	f := &fixture{genpinCluster: genpin, t: t, name: name, broker: broker}
+	f := &fixture{genpinCluster: genpin, t: t, name: name, broker: broker, brokerAddresses: broker.ListenAddrs()}
 	f.producer = f.newProducer()
 	return f
 }
 
 func (f *fixture) newProducer(options ...kgo.Opt) *kgo.Client {
-	producer, err := kgo.NewClient(append(options, kgo.SeedBrokers(f.broker.ListenAddrs()...),
+	producer, err := kgo.NewClient(append(options, kgo.SeedBrokers(f.brokerAddresses...),
 		kgo.RecordPartitioner(kgo.ManualPartitioner()), kgo.ProducerLinger(0))...)
 	require.NoError(f.t, err)
 	f.t.Cleanup(producer.Close)
 	return producer
 }
 
-// produceTo writes a tombstone for an empty value.
-func (f *fixture) produceTo(topic string, partition int32, key, value string) {
+// produceTo writes a tombstone for an empty value. It returns the record's offset.
+func (f *fixture) produceTo(topic string, partition int32, key, value string) int64 {
 	f.t.Helper()
 	produced := &kgo.Record{Topic: topic, Partition: partition, Key: []byte(key)}
 	if value != "" {
 		produced.Value = []byte(value)
 	}
 	require.NoError(f.t, f.producer.ProduceSync(f.t.Context(), produced).FirstErr())
+	return produced.Offset
 }
 
-func (f *fixture) produce(key, value string) { f.produceTo("usage", 0, key, value) }
+func (f *fixture) produce(key, value string) int64 { return f.produceTo("usage", 0, key, value) }
 
 func (f *fixture) start(mappingText string, environment []string, flags ...string) *process {
 	mappingText = fmt.Sprintf("name: %s\n%s", f.name, strings.ReplaceAll(mappingText, "NAME", f.name))
-	flags = append(flags, "--brokers", strings.Join(f.broker.ListenAddrs(), ","))
+	flags = append(flags, "--brokers", strings.Join(f.brokerAddresses, ","))
 	return f.startCapture(f.t, mappingText, environment, flags...)
 }
 

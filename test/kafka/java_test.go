@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -49,6 +50,8 @@ controller.quorum.voters=1@%[2]s
 log.dirs=data
 num.partitions=3
 log.index.size.max.bytes=65536
+log.cleaner.backoff.ms=100
+log.cleaner.dedupe.buffer.size=4194304
 broker.heartbeat.interval.ms=500
 broker.session.timeout.ms=4000
 initial.broker.registration.timeout.ms=300000
@@ -91,20 +94,21 @@ func (s *javaServers) restartBroker() {
 	s.broker.waitForOutput(s.t, "Kafka Server started")
 }
 
-func (s *javaServers) createTopic(name string, partitionCount int32) {
+func (s *javaServers) createTopic(name string, partitionCount int32, settings map[string]*string) {
 	kafkaClient, err := kgo.NewClient(kgo.SeedBrokers(s.brokerAddress))
 	require.NoError(s.t, err)
 	defer kafkaClient.Close()
 	// On a busy machine, the controller can take the broker for lost for a moment.
 	waitUntil(s.t, "topic "+name+" is created", func() bool {
-		_, err := kadm.NewClient(kafkaClient).CreateTopic(s.t.Context(), partitionCount, 1, nil, name)
+		_, err := kadm.NewClient(kafkaClient).CreateTopic(s.t.Context(), partitionCount, 1, settings, name)
 		return err == nil || errors.Is(err, kerr.TopicAlreadyExists)
 	})
 }
 
 // startConnector starts a worker that saves its offsets only in stopConnectorCleanly. After SIGKILL, the next
-// one therefore repeats everything since then. The connector's settings are those of docs/capture-kafka.md.
-func (s *javaServers) startConnector(sourceURL string) {
+// one therefore repeats everything since then. The connector's settings are those of docs/capture-kafka.md,
+// except for those that overrides has.
+func (s *javaServers) startConnector(sourceURL string, overrides ...string) {
 	source, err := url.Parse(sourceURL)
 	require.NoError(s.t, err)
 	password, _ := source.User.Password()
@@ -133,11 +137,13 @@ poll.interval.ms=50
 slot.retry.delay.ms=1000
 slot.max.retries=100
 provide.transaction.metadata=true
+notification.enabled.channels=sink
+notification.sink.topic.name=shop.transaction
 heartbeat.interval.ms=500
 heartbeat.action.query=SELECT pg_logical_emit_message(true, 'genpin', '')
 skipped.operations=none
 event.converting.failure.handling.mode=fail
-`, source.Hostname(), source.Port(), password))
+`, source.Hostname(), source.Port(), password)+strings.Join(overrides, "\n"))
 	s.connector = s.startJava("org.apache.kafka.connect.cli.ConnectStandalone",
 		"worker.properties", "connector.properties")
 }

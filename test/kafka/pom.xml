@@ -1,4 +1,4 @@
-<!-- The broker, the Connect worker and the connector of debezium_test.go. docs/testing.md says how to install them. -->
+<!-- The broker, the Connect worker and the connector of debezium_test.go. .ci/run installs them. To do that yourself, set GENPIN_KAFKA_JARS to the directory that "mvn dependency:copy-dependencies" fills, and use Java 17. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>genpin</groupId>

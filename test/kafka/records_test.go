@@ -19,9 +19,12 @@ func TestRecords(t *testing.T) {
 	for name, run := range map[string]func(*testing.T, *fixture){
 		"updates_and_tombstones": testUpdatesAndTombstones,
 		"bad_records":            testBadRecords,
+		"record_without_key":     testRecordWithoutKey,
+		"replaced_items":         testReplacedItems,
 		"restart":                testRestart,
 		"read_committed":         testReadCommitted,
 		"new_partition":          testNewPartition,
+		"move_across_restart":    testMoveAcrossRestart,
 		"compacted_end":          testCompactedEnd,
 		"lost_offsets":           testLostOffsets,
 		"recreated_topic":        testRecreatedTopic,
@@ -58,7 +61,7 @@ func testUpdatesAndTombstones(_ *testing.T, f *fixture) {
 
 func testBadRecords(t *testing.T, f *fixture) {
 	f.produce("1", `{"minutes": 1}`)
-	capture := f.start(usageMapping, nil)
+	capture := f.start(usageMapping, nil, "--skip-bad-records", "usage:0:3")
 	f.requireFeatures("1", map[string]any{"minutes": 1.0})
 	f.produce("1", `{"minutes": 2, "secret": "unfinished`)
 	f.produce("2", `{"minutes": "many"}`)
@@ -74,6 +77,38 @@ func testBadRecords(t *testing.T, f *fixture) {
 	require.NotContains(t, capture.getOutput(), "unfinished")
 	f.produce("1", `{"minutes": 3}`)
 	f.requireFeatures("1", map[string]any{"minutes": 3.0})
+}
+
+func testRecordWithoutKey(t *testing.T, f *fixture) {
+	const mappingText = "max_source_lag: 1s" + usageMapping
+	f.produce("1", `{"minutes": 1}`)
+	capture := f.start(mappingText, nil)
+	f.waitUntilFresh()
+	f.produce("", `{"id": 1, "minutes": 2`)
+	f.waitForLag("--skip-bad-records usage:0:1")
+	capture.stop(syscall.SIGKILL)
+	f.start(mappingText, nil, "--skip-bad-records", "usage:1").requireFailure(t, "expected TOPIC:PARTITION:OFFSET")
+	f.start(mappingText, nil, "--skip-bad-records", "usage:0:1")
+	f.requireFeatures("1", map[string]any{"minutes": 1.0})
+	f.produce("", `{"id": 1, "minutes": 3`)
+	f.waitForLag("--skip-bad-records usage:0:2")
+}
+
+func testReplacedItems(t *testing.T, f *fixture) {
+	f.produce("1", `{"minutes": 1}`)
+	f.produce("2", `{"minutes": 2}`)
+	capture := f.start(usageMapping, nil)
+	f.waitUntilFresh()
+	capture.stop(syscall.SIGKILL)
+	require.NoError(t, f.broker.DeleteRecords("usage", 0, 1))
+	require.NoError(t, f.client.DeleteStream(t.Context(), f.name))
+	capture = f.start(usageMapping, nil, "--replace-existing-items")
+	f.requireFeatures("1", nil)
+	capture.stop(syscall.SIGKILL)
+	f.produce("3", `{"minutes": 3}`)
+	f.start(usageMapping, nil, "--replace-existing-items")
+	f.requireFeatures("2", map[string]any{"minutes": 2.0})
+	f.requireFeatures("3", map[string]any{"minutes": 3.0})
 }
 
 func testRestart(t *testing.T, f *fixture) {
@@ -121,16 +156,43 @@ func testNewPartition(t *testing.T, f *fixture) {
 	f.produceTo("usage", 2, "1", `{"minutes": 2}`)
 	f.requireFeatures("1", map[string]any{"minutes": 2.0})
 
-	// The key's records in the old partition take several fetches.
+	// Key 1 moves to the new partition, and key 2 between old ones. Key 1's older records take several fetches.
 	capture.stop(syscall.SIGKILL)
 	f.producer = f.newProducer(kgo.ProducerBatchCompression(kgo.NoCompression()))
 	for range 6 {
 		f.produceTo("usage", 2, "1", `{"minutes": 3}`+strings.Repeat(" ", 700_000))
 	}
+	f.produceTo("usage", 2, "2", `{"minutes": 3}`)
+	f.produceTo("usage", 2, "3", `{"minutes": 3}`)
 	addPartition()
 	f.produceTo("usage", 3, "1", `{"minutes": 4}`)
+	f.produceTo("usage", 0, `{"id": 2}`, "")
 	f.start(usageMapping, nil)
+	f.requireInvalid("1", "Kafka does not say which is newer")
+	f.requireInvalid("2", "Kafka does not say which is newer")
+	f.requireFeatures("3", map[string]any{"minutes": 3.0})
+	f.produceTo("usage", 3, "1", `{"minutes": 4}`)
 	f.requireFeatures("1", map[string]any{"minutes": 4.0})
+}
+
+// testMoveAcrossRestart has capture apply the newer record of a key, and read the older one only after a restart.
+func testMoveAcrossRestart(t *testing.T, f *fixture) {
+	capture := f.start(usageMapping, nil)
+	f.waitUntilFresh()
+	blocking := f.newProducer(kgo.TransactionalID("usage"), kgo.TransactionTimeout(waitTimeout))
+	require.NoError(t, blocking.BeginTransaction())
+	blocker := &kgo.Record{Topic: "usage", Value: []byte(`{"id": 9}`)}
+	require.NoError(t, blocking.ProduceSync(t.Context(), blocker).FirstErr())
+	f.produceTo("usage", 0, "1", `{"minutes": 1}`)
+	f.produceTo("usage", 1, "1", `{"minutes": 2}`)
+	waitUntil(t, "the newer record is visible", func() bool {
+		response, err := f.readEntity("1", waitTimeout)
+		return err == nil && len(response.Features) > 0
+	})
+	capture.stop(syscall.SIGKILL)
+	require.NoError(t, blocking.EndTransaction(t.Context(), kgo.TryAbort))
+	f.start(usageMapping, nil)
+	f.requireInvalid("1", "Kafka does not say which is newer")
 }
 
 func testLostOffsets(t *testing.T, f *fixture) {

@@ -34,9 +34,9 @@ func readFile(t *testing.T, name string) string {
 	return string(content)
 }
 
-// readLayers returns the row index of each directory in the architecture page's table of code.
+// readLayers returns the row index of each directory in the table of packages.
 func readLayers(t *testing.T) map[string]int {
-	_, table, _ := strings.Cut(readFile(t, "docs/architecture.md"), "| Directory | Job |")
+	_, table, _ := strings.Cut(readFile(t, "test/layout/packages.md"), "| Directory | Job |")
 	table, _, _ = strings.Cut(table, "\n\n")
 	layers := map[string]int{}
 	for index, line := range strings.Split(table, "\n") {
@@ -55,7 +55,7 @@ func findLayer(t *testing.T, layers map[string]int, directory string) int {
 			return layer
 		}
 	}
-	t.Fatalf("the table in docs/architecture.md lacks %s", directory)
+	t.Fatalf("the table in test/layout/packages.md lacks %s", directory)
 	return 0
 }
 

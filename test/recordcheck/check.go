@@ -35,7 +35,9 @@ const (
 	checkSourceError  = "P9 SOURCE_LAGGING names a stream whose data the read uses"
 	checkSourceLags   = "P9 a default read gets SOURCE_LAGGING only if the source is at least half its bound behind (timing)"
 	checkMarkAnswered = "invalid items: no read that needs a mark is answered"
-	checkMarkError    = "invalid items: INVALID_ITEM names a current mark that the read needs"
+	checkMarkError    = "invalid items: INVALID_ITEM names the row and column of a mark"
+	checkMarkCurrent  = "invalid items: that mark is current, and the read needs it"
+	checkReplay       = "replay: a restore at a logged read's generation gives its digest, and the model's answer"
 	checkGroupRead    = "schema: no read that names a group outside its generation's schema is answered"
 	checkGroupError   = "schema: a read is refused only for such a group"
 	checkError        = "errors: the reason is documented for the situation"
@@ -71,12 +73,14 @@ type checker struct {
 	model
 	searchTotals
 	scoreModel
-	refusals     []interval
-	transactions map[string]*transaction
-	reads        []read
-	firstSeen    map[uint64]time.Duration
-	sessions     map[string]uint64
-	leases       map[string]grant
+	refusals       []interval
+	transactions   map[string]*transaction
+	reads, replays []read
+	exports        []exportedData
+	dataSets       map[string]*dataSetModel
+	firstSeen      map[uint64]time.Duration
+	sessions       map[string]uint64
+	leases         map[string]grant
 	// publications and receipts ascend by time.
 	publications, receipts []sighting
 }
@@ -86,6 +90,14 @@ func decodeMessage[M proto.Message](encoded []byte, message M) M {
 		panic(err) // The recorder has encoded it.
 	}
 	return message
+}
+
+func decodeRead(call *history.Call) read {
+	r := read{Call: call, request: decodeMessage(call.Request, &genpinv1.GetContextRequest{})}
+	if call.Error == nil {
+		r.response = decodeMessage(call.Response, &genpinv1.GetContextResponse{})
+	}
+	return r
 }
 
 func checkHistory(recorded *history.History) *report {
@@ -101,7 +113,7 @@ func checkHistory(recorded *history.History) *report {
 		},
 		searchTotals: searchTotals{firstAnswers: map[string]string{}},
 		transactions: map[string]*transaction{}, firstSeen: map[uint64]time.Duration{},
-		sessions: map[string]uint64{}, leases: map[string]grant{},
+		sessions: map[string]uint64{}, leases: map[string]grant{}, dataSets: map[string]*dataSetModel{},
 	}
 	for _, fault := range recorded.Faults {
 		c.coverage["faults: "+fault.Kind]++
@@ -130,6 +142,17 @@ func checkHistory(recorded *history.History) *report {
 		}
 	}
 	c.checkRecall()
+	for name, set := range c.dataSets {
+		c.checkDataSet(name, set)
+	}
+	for _, data := range c.exports {
+		c.checkExportedData(data)
+	}
+	for _, r := range c.replays {
+		c.checkReplayedRead(r)
+	}
+	c.checkFileScans(recorded)
+	c.checkTokenLimits(recorded.Calls)
 	return c.report
 }
 
@@ -142,14 +165,20 @@ func (c *checker) indexCall(call *history.Call) {
 		c.coverage[fmt.Sprint("errors: ", call.Method, " ", cmp.Or(call.Error.Reason, call.Error.Code.String()))]++
 	}
 	switch call.Method {
-	case history.Append:
+	case history.Append, teamAppend:
 		c.indexAppend(call)
-	case history.GetContext:
-		r := read{Call: call, request: decodeMessage(call.Request, &genpinv1.GetContextRequest{})}
+	case history.GetContext, teamRead:
+		c.reads = append(c.reads, decodeRead(call))
+	case replayRead:
+		c.replays = append(c.replays, decodeRead(call))
+	case writeDataSet:
+		c.indexDataSetWrite(call)
+	case exportCluster:
 		if call.Error == nil {
-			r.response = decodeMessage(call.Response, &genpinv1.GetContextResponse{})
+			data := decodeExport(call)
+			c.exports = append(c.exports, data)
+			c.noteGeneration(data.Generation, call)
 		}
-		c.reads = append(c.reads, r)
 	case history.BeginBackfill, history.StageBackfillChunk, history.EndBackfill, createSnapshot, deleteSnapshot:
 		c.indexReplacementCall(call)
 	case history.ExtendSchema, dropFromSchema:
@@ -271,10 +300,14 @@ func (r read) String() string {
 
 func (r read) isDefault() bool { return r.request.LeaseToken == "" && r.request.MaxStaleness == nil }
 
-// listSources returns the followed streams whose data the read uses.
+func (r read) selectsGroup(name string) bool {
+	query := r.request.Features
+	return query != nil && (len(query.Groups) == 0 || slices.Contains(query.Groups, name))
+}
+
+// listSources returns those of featureSource and edgeSource whose data the read uses.
 func (r read) listSources() (streams []string) {
-	if query := r.request.Features; query != nil &&
-		(len(query.Groups) == 0 || slices.Contains(query.Groups, featureSource)) {
+	if r.selectsGroup(featureSource) {
 		streams = append(streams, featureSource)
 	}
 	if slices.Contains(r.request.Walk.GetEdgeTypes(), edgeSource) {
@@ -307,9 +340,11 @@ func (c *checker) checkItems(r read) {
 	c.require(checkContents, slices.Equal(items, expected.items), "%v: has %q, expected %q", r, items, expected.items)
 }
 
-func (c *checker) checkResponse(r read) {
-	generation := r.response.Generation
+func (c *checker) checkContent(r read) {
 	switch {
+	case r.getDataSet() != "":
+		set := c.getDataSetModel(r.getDataSet())
+		set.reads = append(set.reads, r)
 	case r.isCorpusSearch():
 		c.checkSearch(r)
 	case r.isScoreRead():
@@ -317,6 +352,21 @@ func (c *checker) checkResponse(r read) {
 	default:
 		c.checkItems(r)
 	}
+}
+
+// checkReplayedRead leaves the content of a data set to the command's comparison of digests.
+func (c *checker) checkReplayedRead(r read) {
+	contentChecker := *c
+	contentChecker.report = newReport()
+	if r.response != nil && r.getDataSet() == "" {
+		contentChecker.checkContent(r)
+	}
+	c.require(checkReplay, r.response != nil && len(contentChecker.examples) == 0, "%v: %s", r, contentChecker.examples)
+}
+
+func (c *checker) checkResponse(r read) {
+	generation := r.response.Generation
+	c.checkContent(r)
 	if t := c.transactions[r.request.Features.GetEntityId()]; t != nil && t.receiptGeneration != 0 {
 		if c.getEpoch(t.receiptGeneration).branch == trunk {
 			c.require(
@@ -414,11 +464,12 @@ func (c *checker) checkFailure(r read) {
 		isUnknown := !isLeased || hasDiscardedToken || c.computeAnswer(r.request, lease.generation).hasUnknownGroup
 		c.require(checkGroupError, namesAddedGroup && isUnknown, "%v", r)
 	case "SOURCE_LAGGING":
-		isUsed := slices.Contains(r.listSources(), failure.Metadata["stream"])
+		stream := failure.Metadata["stream"]
+		isUsed := slices.Contains(r.listSources(), stream) || stream == kafkaSource && r.selectsGroup(kafkaSource)
 		c.require(checkSourceError, isUsed && r.request.MaxStaleness == nil, "%v", r)
-		if r.isDefault() {
+		if r.isDefault() && stream != kafkaSource {
 			published := c.findLatest(c.publications, r.Sent, r.Received)
-			position := c.getSourcePosition(failure.Metadata["stream"], published)
+			position := c.getSourcePosition(stream, published)
 			age := r.Received - position
 			// The lag is unknown before the first marker.
 			isLagging := position == 0 || age >= maxSourceLag/2
@@ -461,15 +512,19 @@ func (c *checker) checkInvalidItem(r read) {
 		return slices.Contains(c.computeAnswer(r.request, generation).markStamps, stamp)
 	}
 	marking := c.transactions[stamp]
-	isCurrent := marking != nil && r.Error.Metadata["column"] == "stamp"
+	c.require(checkMarkError, marking != nil && r.Error.Metadata["column"] == "stamp", "%v with %v", r, r.Error.Metadata)
+	if marking == nil {
+		return
+	}
+	isCurrent := true
 	if lease, isLeased := c.leases[r.request.LeaseToken]; isLeased {
-		isCurrent = isCurrent && isNeededAt(lease.generation)
-	} else if isCurrent && r.isDefault() {
+		isCurrent = isNeededAt(lease.generation)
+	} else if r.isDefault() {
 		published := c.findLatest(c.publications, r.Sent, r.Received)
 		isCurrent = !c.containsAny(published, marking.generations) || isNeededAt(published) ||
 			slices.ContainsFunc(c.listLaterGenerations(published, r), isNeededAt)
 	}
-	c.require(checkMarkError, isCurrent, "%v with %v", r, r.Error.Metadata)
+	c.require(checkMarkCurrent, isCurrent, "%v with %v", r, r.Error.Metadata)
 }
 
 // listLaterGenerations returns the descendants of ancestor that r may have used, and that have a transaction.

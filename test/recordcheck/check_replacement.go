@@ -41,7 +41,9 @@ type scoreModel struct {
 	snapshotLifetimes map[string]interval
 }
 
-func (r read) isScoreRead() bool { return len(r.request.Features.GetEntities()) > 0 }
+func (r read) isScoreRead() bool {
+	return len(r.request.Features.GetEntities()) > 0 && r.getDataSet() == ""
+}
 
 // indexReplacementCall takes the calls of the replacer and the snapshot keeper, each in the order of their sending.
 func (c *checker) indexReplacementCall(call *history.Call) {
@@ -127,9 +129,13 @@ func (c *checker) buildScoreStates() {
 	}
 }
 
+func (c *checker) getScores(generation uint64) map[string]string {
+	isLater := func(index int) bool { return c.scoreStates[index].generation > generation }
+	return c.scoreStates[sort.Search(len(c.scoreStates), isLater)-1].stamps
+}
+
 func (c *checker) checkScoreRead(r read) {
-	isLater := func(index int) bool { return c.scoreStates[index].generation > r.response.Generation }
-	expected := c.scoreStates[sort.Search(len(c.scoreStates), isLater)-1].stamps
+	expected := c.getScores(r.response.Generation)
 	actual := map[string]string{}
 	for _, group := range r.response.Features {
 		if group.Name == scoreGroup {

@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +15,9 @@ import (
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -48,13 +52,22 @@ var routes = map[history.Method]struct {
 	createSnapshot:             {genpinv1.AdminService_CreateSnapshot_FullMethodName, true},
 	deleteSnapshot:             {genpinv1.AdminService_DeleteSnapshot_FullMethodName, true},
 	history.GetContext:         {genpinv1.ReadService_GetContext_FullMethodName, true},
+	eraseEntities:              {genpinv1.AppendService_Erase_FullMethodName, false},
+}
+
+// teamMethods has the route of each method that is called with teamToken.
+var teamMethods = map[history.Method]history.Method{
+	teamOpenStream: history.OpenStream, teamAppend: history.Append, teamRead: history.GetContext,
+	forbiddenOpenStream: history.OpenStream, forbiddenAppend: history.Append, forbiddenRead: history.GetContext,
 }
 
 // clients holds what the writers and readers share.
 type clients struct {
-	writer   *history.Writer
-	seed     uint64
-	goClient *client.Client
+	options
+	credentialSet
+	configPath string
+	writer     *history.Writer
+	goClient   *client.Client
 	// lastReceipt is the newest receipt of any writer, and lastWriteTime is when its request was sent.
 	lastReceipt   atomic.Pointer[genpinv1.AppendResponse]
 	lastWriteTime atomic.Int64
@@ -79,20 +92,31 @@ type connection struct {
 	node *cluster.Node
 }
 
-func newClients(config *cluster.Config, writer *history.Writer, seed uint64) (c *clients, err error) {
-	c = &clients{writer: writer, seed: seed, connections: map[cluster.Role][]connection{}}
+func (c *clients) recordFault(kind, target string) {
+	c.writer.Write(history.Record{Fault: &history.Fault{Time: c.writer.GetTime(), Kind: kind, Target: target}})
+}
+
+// recordFailure ignores nil.
+func (c *clients) recordFailure(err error) {
+	if err != nil {
+		c.writer.Write(history.Record{Failure: fmt.Sprintf("at %v: %v", c.writer.GetTime(), err)})
+	}
+}
+
+func (c *clients) connect(config *cluster.Config) (err error) {
+	c.connections = map[cluster.Role][]connection{}
 	for _, node := range config.ListNodes() {
 		if err := c.connectNode(node); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	// The cache holds about a quarter of the corpus, so that it evicts.
-	options := client.Options{DocumentCache: client.NewDocumentCache(256 << 10)}
+	options := client.Options{DocumentCache: client.NewDocumentCache(256 << 10), TLS: c.tlsConfig, Token: c.administratorToken}
 	for _, gateway := range config.Gateways {
 		options.Gateways = append(options.Gateways, gateway.Address)
 	}
 	c.goClient, err = client.New(options)
-	return c, err
+	return err
 }
 
 // connectNode includes node in the calls, if it is a gateway or an outbox node.
@@ -104,8 +128,12 @@ func (c *clients) connectNode(node *cluster.Node) error {
 		Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 1, MaxDelay: retryDelay},
 		MinConnectTimeout: callTimeout,
 	}
+	transport := insecure.NewCredentials()
+	if c.tlsConfig != nil {
+		transport = credentials.NewTLS(c.tlsConfig)
+	}
 	channel, err := grpc.NewClient("passthrough:///"+node.Address,
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithConnectParams(parameters))
+		grpc.WithTransportCredentials(transport), grpc.WithConnectParams(parameters))
 	if err != nil {
 		return err
 	}
@@ -140,7 +168,7 @@ func (c *clients) close() {
 }
 
 // start runs the writers, sources and readers until stop is called.
-func (c *clients) start(ctx context.Context, o options) (stop func()) {
+func (c *clients) start(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	var running sync.WaitGroup
 	var clientCount uint64
@@ -158,19 +186,38 @@ func (c *clients) start(ctx context.Context, o options) (stop func()) {
 	for range readerCount {
 		startClient(func(random *rand.Rand) { c.runReader(ctx, random) })
 	}
-	if o.hasSearches {
+	if c.hasSearches {
 		startClient(func(random *rand.Rand) { c.runCorpusWriter(ctx, random) })
 		for range searcherCount {
 			startClient(func(random *rand.Rand) { c.runSearcher(ctx, random) })
 		}
 	}
-	if o.scheduleName == replacementSchedule {
-		startClient(func(random *rand.Rand) { c.runReplacer(ctx, random) })
+	if c.hasReplacements {
+		startClient(func(random *rand.Rand) { c.recordFailure(c.runReplacer(ctx, random)) })
 		startClient(func(random *rand.Rand) { c.runScoreWriter(ctx, random) })
 		running.Go(func() { c.runSnapshotKeeper(ctx) })
 		for range scoreReaderCount {
 			startClient(func(random *rand.Rand) { c.runScoreReader(ctx, random) })
 		}
+	}
+	if c.hasImports {
+		startClient(func(random *rand.Rand) { c.recordFailure(c.runLoader(ctx, random, loadedRows)) })
+		startClient(func(random *rand.Rand) { c.recordFailure(c.runLoader(ctx, random, loadedDocuments)) })
+		startClient(func(random *rand.Rand) { c.recordFailure(c.runKafka(ctx, random)) })
+		for range dataSetReaderCount {
+			startClient(func(random *rand.Rand) { c.runDataSetReader(ctx, random) })
+		}
+	}
+	if c.hasExports {
+		startClient(func(random *rand.Rand) { c.recordFailure(c.runExporter(ctx, random)) })
+	}
+	if c.hasErasures {
+		startClient(func(random *rand.Rand) { c.runEraser(ctx, random) })
+		startClient(func(random *rand.Rand) { c.recordFailure(c.runFileScanner(ctx, random)) })
+	}
+	if c.hasTokens {
+		startClient(func(random *rand.Rand) { c.runTeamWriter(ctx, random) })
+		startClient(func(random *rand.Rand) { c.runTeamReader(ctx, random) })
 	}
 	return func() {
 		cancel()
@@ -178,10 +225,20 @@ func (c *clients) start(ctx context.Context, o options) (stop func()) {
 	}
 }
 
+// addToken adds a bearer token to the calls of ctx. A cluster without TLS ignores it.
+func addToken(ctx context.Context, token string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+token)
+}
+
 // call makes one attempt on a random node, and records it.
 func (c *clients) call(method history.Method, request, response proto.Message) *history.Error {
+	route := routes[cmp.Or(teamMethods[method], method)]
+	token := c.administratorToken
+	if teamMethods[method] != "" {
+		token = teamToken
+	}
 	role := cluster.RoleOutbox
-	if routes[method].isGateway {
+	if route.isGateway {
 		role = cluster.RoleGateway
 	}
 	connection := c.drawConnection(role)
@@ -193,7 +250,7 @@ func (c *clients) call(method history.Method, request, response proto.Message) *
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	sent := c.writer.GetTime()
-	failure := convertError(connection.Invoke(ctx, routes[method].name, request, response))
+	failure := convertError(connection.Invoke(addToken(ctx, token), route.name, request, response))
 	received := c.writer.GetTime()
 	if read, isRead := response.(*genpinv1.GetContextResponse); isRead && failure == nil && !c.unpackRows(read) {
 		return &history.Error{Message: "the schema of a packed row is not available"}
@@ -246,6 +303,10 @@ func (c *clients) waitForService(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+func isMarkerRead(request *genpinv1.GetContextRequest) bool {
+	return strings.Contains(request.Features.GetEntityId(), "/")
 }
 
 // scanMarkers reads the marker of every transaction.

@@ -1,12 +1,15 @@
 package main
 
 import (
+	"encoding/json"
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/test/audit/history"
@@ -38,7 +41,7 @@ func selectAlso(r *read, group string) bool {
 var corruptions = []corruption{
 	{checkSaved, func(r *read) bool {
 		r.response.Features = nil
-		return strings.Contains(r.request.Features.GetEntityId(), "/")
+		return isMarkerRead(r.request)
 	}},
 	{checkContents, func(r *read) bool { r.response.InvalidDocumentCount++; return true }},
 	{
@@ -81,56 +84,116 @@ var scoreCorruptions = []corruption{
 	{checkSnapshot, func(r *read) bool { return r.request.LeaseToken != "" && failRead(r, "LEASE_EXPIRED", nil) }},
 }
 
-// checkWithCorruptions shows that the checks can fail: it gives each successful read one corruption, and requires more
-// violations of each corruption's check than the record itself has. It returns the report of both.
+// listDataSetCorruptions applies to a read of a data set with at least one item.
+func listDataSetCorruptions(name string) []corruption {
+	versionCheck, ageCheck := getDataSetChecks(name)
+	return []corruption{
+		{versionCheck, func(r *read) bool {
+			r.response.Features = r.response.Features[min(1, len(r.response.Features)):]
+			r.response.Documents = r.response.Documents[min(1, len(r.response.Documents)):]
+			return true
+		}},
+		{ageCheck, func(r *read) bool { r.response.Staleness = durationpb.New(0); return true }},
+	}
+}
+
+// markCorruption applies to a read with INVALID_ITEM. A second later, its mark has usually been replaced.
+var markCorruption = corruption{checkMarkCurrent, func(r *read) bool {
+	r.Sent += time.Second
+	r.Received += time.Second
+	return r.isDefault()
+}}
+
+var replayCorruption = corruption{checkReplay, func(r *read) bool { r.response.InvalidDocumentCount++; return true }}
+
+func listCorruptions(r read) []corruption {
+	switch {
+	case r.Error != nil && r.Error.Reason == "INVALID_ITEM":
+		return []corruption{markCorruption}
+	case r.Error != nil:
+		return nil
+	case r.Method == replayRead:
+		return []corruption{replayCorruption}
+	case r.getDataSet() != "" && len(r.response.Features)+len(r.response.Documents) > 0:
+		return listDataSetCorruptions(r.getDataSet())
+	case r.isCorpusSearch() && len(r.response.Documents) > 0:
+		return searchCorruptions
+	case r.isScoreRead() && len(r.response.Features) > 0:
+		return scoreCorruptions
+	}
+	return corruptions
+}
+
+func encodeMessage(message proto.Message) []byte {
+	encoded, err := proto.Marshal(message)
+	if err != nil {
+		panic(err) // Every message is valid.
+	}
+	return encoded
+}
+
+// corruptCall may change the call at index of the record. It returns the checks that such calls must violate.
+func corruptCall(call *history.Call, index int) (checks []string) {
+	switch call.Method {
+	case history.GetContext, replayRead:
+		changed := *call
+		r := decodeRead(&changed)
+		choices := listCorruptions(r)
+		// Half of the reads stay intact, so that the model keeps its evidence.
+		if choice := index % max(2*len(choices), 1); choice < len(choices) && choices[choice].apply(&r) {
+			changed.Request = encodeMessage(r.request)
+			changed.Response = encodeMessage(r.response)
+			*call = changed
+		}
+		for _, choice := range choices {
+			checks = append(checks, choice.check)
+		}
+	case exportCluster:
+		if call.Error == nil {
+			data := decodeExport(call)
+			delete(data.Items["nodes"], formatOwner(0))
+			encoded, _ := json.Marshal(data) // It was decoded from JSON.
+			call.Response = encodeMessage(wrapperspb.Bytes(encoded))
+			return []string{checkExport}
+		}
+	case scanFiles:
+		call.Request = encodeMessage(&genpinv1.ErasureStatus{ErasedGeneration: math.MaxUint64})
+		call.Sent += erasureDeadline
+		return []string{checkErased, checkDeadline}
+	case forbiddenAppend:
+		call.Error = nil
+		return []string{checkForbidden}
+	case teamOpenStream:
+		call.Error = &history.Error{Reason: "PERMISSION_DENIED"}
+		return []string{checkPermitted}
+	case teamRead:
+		call.Error = nil
+		return []string{checkReadRate}
+	}
+	return checks
+}
+
+// checkWithCorruptions shows that the checks can fail: it corrupts a copy of the record, and requires more violations
+// of each corruption's check than the record itself has. It returns the report of both.
 func checkWithCorruptions(recorded *history.History) *report {
 	results := make(chan *report)
 	go func() { results <- checkHistory(recorded) }()
 	corrupted := *recorded
 	corrupted.Calls = slices.Clone(recorded.Calls)
-	hasSearches := false
-	hasScores := false
+	expectedChecks := map[string]bool{}
+	for _, choice := range corruptions {
+		expectedChecks[choice.check] = true
+	}
 	for index, call := range recorded.Calls {
-		if call.Method != history.GetContext || call.Error != nil {
-			continue
-		}
-		r := read{
-			Call: &history.Call{}, request: decodeMessage(call.Request, &genpinv1.GetContextRequest{}),
-			response: decodeMessage(call.Response, &genpinv1.GetContextResponse{}),
-		}
-		choices := corruptions
-		if r.isCorpusSearch() && len(r.response.Documents) > 0 {
-			choices = searchCorruptions
-			hasSearches = true
-		}
-		if r.isScoreRead() && len(r.response.Features) > 0 {
-			choices = scoreCorruptions
-			hasScores = true
-		}
-		// Half of the reads stay intact, so that the model keeps its evidence.
-		if choice := index % (2 * len(choices)); choice < len(choices) && choices[choice].apply(&r) {
-			corrupted.Calls[index], _ = history.NewCall(
-				call.Method,
-				call.Node,
-				call.Sent,
-				call.Received,
-				r.request,
-				r.response,
-				r.Error,
-			)
+		corrupted.Calls[index] = new(*call)
+		for _, check := range corruptCall(corrupted.Calls[index], index) {
+			expectedChecks[check] = true
 		}
 	}
 	counts := checkHistory(&corrupted).violationCounts
 	result := <-results
-	expected := corruptions
-	if hasSearches {
-		expected = slices.Concat(corruptions, searchCorruptions)
-	}
-	if hasScores {
-		expected = slices.Concat(expected, scoreCorruptions)
-	}
-	for _, c := range expected {
-		result.require(checkPlanted, counts[c.check] > result.violationCounts[c.check], "%s", c.check)
+	for check := range expectedChecks {
+		result.require(checkPlanted, counts[check] > result.violationCounts[check], "%s", check)
 	}
 	return result
 }

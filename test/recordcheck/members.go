@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -15,16 +14,6 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wait"
 )
-
-// runCommand runs genpin with the cluster file.
-func (s *schedule) runCommand(ctx context.Context, arguments ...string) error {
-	arguments = append(arguments, "--config", s.nodes.GetConfigPath())
-	output, err := exec.CommandContext(ctx, s.binary, arguments...).CombinedOutput()
-	if err != nil {
-		return fmt.Errorf("genpin %s: %w: %s", strings.Join(arguments, " "), err, output)
-	}
-	return nil
-}
 
 // waitForGroups waits until check accepts each member's status of each of its Raft groups, or nil if it is unreachable.
 func (s *schedule) waitForGroups(ctx context.Context, check func(*cluster.Node, *genpinv1.GroupStatus) error) error {
@@ -127,7 +116,7 @@ func (s *schedule) restartNodes(ctx context.Context, nodes []*cluster.Node) erro
 func (s *schedule) demoteMember(ctx context.Context) error {
 	group := s.drawGroup()
 	kind := pickElement(s.random, "kill", "empty disk", "pause", "cut")
-	s.recordFault("demotion after "+kind, group[0].Name)
+	s.clients.recordFault("demotion after "+kind, group[0].Name)
 	repair, err := s.impairNode(ctx, kind, group[0].Name)
 	if err := errors.Join(err, s.waitForDemotion(ctx, group[0])); err != nil {
 		return err
@@ -160,7 +149,10 @@ func (s *schedule) changeMembers(ctx context.Context, group []*cluster.Node, rem
 	}
 	arguments = slices.Concat([]string{"member"}, arguments,
 		[]string{"--timeout", recoveryTimeout.String(), "--contact", strings.Join(addresses, ",")})
-	if err := s.runCommand(ctx, append(arguments, "--no-wait")...); err != nil {
+	if removedNode != nil {
+		s.clients.recordFault(memberRemoval, removedNode.Name)
+	}
+	if err := s.clients.runCommand(ctx, append(arguments, "--no-wait")...); err != nil {
 		return err
 	}
 	s.deactivateNodes(removedNode)
@@ -170,18 +162,18 @@ func (s *schedule) changeMembers(ctx context.Context, group []*cluster.Node, rem
 	hasLostMember := removedNode != nil && s.faults.HasExited(removedNode.Name)
 	switch choice := s.random.IntN(5); {
 	case choice >= 3 && !hasLostMember:
-		s.recordFault("empty disk during a member change", group[0].Name)
+		s.clients.recordFault("empty disk during a member change", group[0].Name)
 		repair, injectionError := s.impairNode(ctx, "empty disk", group[0].Name)
 		err = errors.Join(err, injectionError, wait.Sleep(ctx, drawDuration(s.random, time.Second)), repair())
 	case choice == 0:
 		err = errors.Join(err, s.restartCluster(func() error { return nil }))
 	case choice == 1:
-		s.recordFault("restart during a member change", group[0].Name)
+		s.clients.recordFault("restart during a member change", group[0].Name)
 		err = errors.Join(err, s.restartNodes(ctx, group[:1+s.random.IntN(len(group))]))
 	default:
 		for _, node := range group {
 			kind := pickElement(s.random, "kill", "pause", "cut", "one-way cut")
-			s.recordFault(kind+" during a member change", node.Name)
+			s.clients.recordFault(kind+" during a member change", node.Name)
 			repair, injectionError := s.impairNode(ctx, kind, node.Name)
 			err = errors.Join(err, injectionError, wait.Sleep(ctx, drawDuration(s.random, 2*time.Second)), repair())
 		}
@@ -189,7 +181,7 @@ func (s *schedule) changeMembers(ctx context.Context, group []*cluster.Node, rem
 	var commandError error
 	// The command fails at once while the restarted processes have yet to listen. Any other error is final.
 	_ = wait.Poll(ctx, 200*time.Millisecond, recoveryTimeout, func() error {
-		commandError = s.runCommand(ctx, arguments...)
+		commandError = s.clients.runCommand(ctx, arguments...)
 		if commandError != nil && strings.Contains(commandError.Error(), "genpin: none of the nodes") {
 			return commandError
 		}
@@ -210,7 +202,7 @@ func (s *schedule) replaceMember(ctx context.Context) error {
 	group := s.drawGroup()
 	replaced := group[0]
 	kind := pickElement(s.random, "running", "lost")
-	s.recordFault("replacement of a "+kind+" member", replaced.Name)
+	s.clients.recordFault("replacement of a "+kind+" member", replaced.Name)
 	if kind == "lost" {
 		if err := errors.Join(s.faults.Kill(replaced.Name), s.waitForDemotion(ctx, replaced)); err != nil {
 			return err
@@ -228,7 +220,7 @@ func (s *schedule) replaceMember(ctx context.Context) error {
 func (s *schedule) addAndRemoveMember(ctx context.Context) error {
 	group := s.drawGroup()
 	removed := group[0]
-	s.recordFault("addition and removal of a member", removed.Name)
+	s.clients.recordFault("addition and removal of a member", removed.Name)
 	added, err := s.startSuccessor(removed)
 	if err != nil {
 		return err

@@ -24,6 +24,10 @@ type transaction struct {
 	receiptGeneration uint64
 }
 
+func (t *transaction) isOfSource() bool {
+	return strings.HasPrefix(t.stamp, featureSource+"/") || strings.HasPrefix(t.stamp, edgeSource+"/")
+}
+
 type itemKey struct{ kind, id, name string }
 
 type version struct {
@@ -182,7 +186,7 @@ func (m *model) computeAnswer(request *genpinv1.GetContextRequest, generation ui
 		}
 	}
 	markCount := 0
-	if request.Documents != nil && request.Documents.K != searchResultCount {
+	if len(request.Documents.GetFilters()) > 0 && request.Documents.K != searchResultCount {
 		key := itemKey{"document", request.Documents.Filters[0].Values[0], ""}
 		if len(m.getVersion(key, generation).event.GetPutDocument().GetVector()) > 0 {
 			m.addItem(&a, key, generation)

@@ -151,7 +151,7 @@ func (c *clients) fetchSchema(group *genpinv1.FeatureGroup) *genpinv1.Schema {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	schema, err := genpinv1.NewReadServiceClient(c.drawConnection(cluster.RoleGateway)).GetSchema(ctx, request)
+	schema, err := genpinv1.NewReadServiceClient(c.drawConnection(cluster.RoleGateway)).GetSchema(addToken(ctx, c.administratorToken), request)
 	if err == nil {
 		c.schemas.Store(key, schema)
 	}

@@ -14,7 +14,7 @@ import (
 )
 
 // One client replaces scoreGroup again and again, while a stream writes and erases its entities, and another client
-// keeps named snapshots. Only replacementSchedule has them, because their model knows no discarded generations.
+// keeps named snapshots. Their model knows no discarded generations.
 const (
 	scoreGroup       = "scores"
 	scoreEntityCount = 12
@@ -29,16 +29,16 @@ const (
 func formatScoreEntity(index int) string { return fmt.Sprintf("scored-%02d", index) }
 
 // runReplacer finishes its last replacement after ctx has ended, so that the record has the outcome of each.
-func (c *clients) runReplacer(ctx context.Context, random *rand.Rand) {
+func (c *clients) runReplacer(ctx context.Context, random *rand.Rand) error {
 	for ctx.Err() == nil {
 		callContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*recoveryTimeout)
 		err := c.replaceScores(callContext, random)
 		cancel()
 		if err != nil {
-			c.writer.Write(history.Record{Failure: fmt.Sprintf("at %v: %v", c.writer.GetTime(), err)})
-			return
+			return err
 		}
 	}
+	return nil
 }
 
 // replaceScores gives a random subset of the entities a row, in several chunks, and sometimes cancels that.

@@ -14,15 +14,14 @@ import (
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/injector"
 	"github.com/bilmora/genpin/internal/wait"
-	"github.com/bilmora/genpin/test/audit/history"
 )
 
 // The values of -schedule.
 const (
-	rollbackSchedule    = "rollbacks"
-	memberSchedule      = "members"
-	siteSchedule        = "sites"
-	replacementSchedule = "replacements"
+	rollbackSchedule = "rollbacks"
+	memberSchedule   = "members"
+	siteSchedule     = "sites"
+	splitSchedule    = "splits"
 )
 
 // The faults that the checker interprets. Each is recorded while every node with a disk is down.
@@ -32,6 +31,9 @@ const (
 	// No append may be acknowledged between these two.
 	refusalStart, refusalEnd = "refusal expected", "end of the refusal"
 )
+
+// memberRemoval precedes the command that removes its target.
+const memberRemoval = "removal of a member"
 
 const (
 	// archiveDuration lets the archive receive a generation that a copy of the disks lacks.
@@ -50,6 +52,7 @@ type schedule struct {
 	location string
 	// activeNodes includes added members, and excludes removed ones.
 	activeNodes []*cluster.Node
+	splitCount  int
 }
 
 func newSchedule(o options, nodes *supervisor.Supervisor, faults *injector.Injector, c *clients) *schedule {
@@ -74,12 +77,12 @@ func (s *schedule) run(ctx context.Context) error {
 			s.impairNodes,
 		},
 		siteSchedule: {s.loseSite, s.loseSite, s.loseSite, s.loseSite, s.cutLink, s.replaceMember, s.impairNodes},
-		replacementSchedule: {
-			s.splitFeatures, s.restartEverything, s.restartMajority, s.impairNodes, s.impairNodes, s.impairNodes,
+		splitSchedule: {
+			s.splitStore, s.splitStore, s.restartEverything, s.restartMajority, s.impairNodes, s.impairNodes,
 		},
 	}[s.scheduleName]
 	if episodes == nil {
-		return fmt.Errorf("-schedule is %q, expected rollbacks, members, sites or replacements", s.scheduleName)
+		return fmt.Errorf("-schedule is %q, expected rollbacks, members, sites or splits", s.scheduleName)
 	}
 	deadline := time.Now().Add(s.duration)
 	for index := 0; time.Now().Before(deadline); index = (index + 1) % len(episodes) {
@@ -104,11 +107,6 @@ func (s *schedule) runHealthy(ctx context.Context, duration time.Duration) error
 	return errors.Join(wait.Sleep(ctx, duration), s.clients.waitForService(ctx))
 }
 
-func (s *schedule) recordFault(kind, target string) {
-	writer := s.clients.writer
-	writer.Write(history.Record{Fault: &history.Fault{Time: writer.GetTime(), Kind: kind, Target: target}})
-}
-
 func applyToNodes(nodes []*cluster.Node, action func(name string) error) (err error) {
 	for _, node := range nodes {
 		err = errors.Join(err, action(node.Name))
@@ -120,7 +118,7 @@ func applyToNodes(nodes []*cluster.Node, action func(name string) error) (err er
 func (s *schedule) restartCluster(duringOutage func() error) error {
 	nodes := slices.Clone(pickElement(s.random, s.listNodesWithDisks(), s.listNodesWithDisks(), s.activeNodes))
 	s.random.Shuffle(len(nodes), func(a, b int) { nodes[a], nodes[b] = nodes[b], nodes[a] })
-	s.recordFault("restart of the cluster", fmt.Sprint(len(nodes), " nodes"))
+	s.clients.recordFault("restart of the cluster", fmt.Sprint(len(nodes), " nodes"))
 	return errors.Join(applyToNodes(nodes, s.faults.Kill), duringOutage(), applyToNodes(nodes, s.faults.Start))
 }
 
@@ -128,25 +126,27 @@ func (s *schedule) restartEverything(context.Context) error {
 	return s.restartCluster(func() error { return nil })
 }
 
-// splitFeatures impairs nodes during a split of the feature store. Later calls find the split complete.
-func (s *schedule) splitFeatures(ctx context.Context) error {
-	shardCount := fmt.Sprint(2 * s.nodes.Config.Stores.Feature.ShardCount)
-	command := []string{"shards", "split", "feature", "--shard-count", shardCount}
+// splitStore impairs nodes during a split of the next store. Once each has been split, it finds the split complete.
+func (s *schedule) splitStore(ctx context.Context) error {
+	kind := cluster.StoreKinds[s.splitCount%len(cluster.StoreKinds)]
+	s.splitCount++
+	shardCount := fmt.Sprint(2 * s.nodes.Config.GetStore(kind).ShardCount)
+	command := []string{"shards", "split", string(kind), "--shard-count", shardCount}
 	// The command is refused until every host has reconnected.
 	err := wait.Poll(ctx, time.Second, recoveryTimeout, func() error {
-		return s.runCommand(ctx, append(command, "--no-wait")...)
+		return s.clients.runCommand(ctx, append(command, "--no-wait")...)
 	})
 	if err != nil {
 		return err
 	}
-	s.recordFault("split of the feature store, or its repetition", "")
+	s.clients.recordFault("split of a store, or its repetition", string(kind))
 	if err := s.impairNodes(ctx); err != nil {
 		return err
 	}
 	return wait.Poll(ctx, time.Second, recoveryTimeout, func() error {
 		ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 		defer cancel()
-		return s.runCommand(ctx, command...)
+		return s.clients.runCommand(ctx, command...)
 	})
 }
 
@@ -167,7 +167,7 @@ func (s *schedule) restoreDisk(name string) error { return s.faults.RestoreDisk(
 // rollBackEverything returns every disk and the backup location to an earlier state, which no node can detect.
 func (s *schedule) rollBackEverything(ctx context.Context) error {
 	err := s.restartCluster(func() error {
-		s.recordFault(branchStart, "")
+		s.clients.recordFault(branchStart, "")
 		return s.copyEverything(ctx)
 	})
 	if err := errors.Join(err, s.runHealthy(ctx, 4*time.Second)); err != nil {
@@ -178,7 +178,7 @@ func (s *schedule) rollBackEverything(ctx context.Context) error {
 		return err
 	}
 	return s.restartCluster(func() error {
-		s.recordFault(branchEnd, "")
+		s.clients.recordFault(branchEnd, "")
 		return errors.Join(
 			applyToNodes(s.listNodesWithDisks(), s.restoreDisk),
 			replaceDirectory(s.location, s.location+".copy"),
@@ -211,7 +211,7 @@ func (s *schedule) rollBackAndUndo(ctx context.Context) error {
 		}))
 	}, func() error {
 		return s.restartCluster(func() (err error) {
-			s.recordFault(refusalEnd, "")
+			s.clients.recordFault(refusalEnd, "")
 			for _, undo := range undoSteps {
 				err = errors.Join(err, undo())
 			}
@@ -223,8 +223,8 @@ func (s *schedule) rollBackAndUndo(ctx context.Context) error {
 // requireRefusal restarts the cluster after damage, which must keep it from acknowledging appends until repair.
 func (s *schedule) requireRefusal(ctx context.Context, kind string, damage, repair func() error) error {
 	err := s.restartCluster(func() error {
-		s.recordFault(kind, "")
-		s.recordFault(refusalStart, kind)
+		s.clients.recordFault(kind, "")
+		s.clients.recordFault(refusalStart, kind)
 		return damage()
 	})
 	return errors.Join(err, wait.Sleep(ctx, refusalDuration), repair())
@@ -240,11 +240,11 @@ func (s *schedule) unmountLocation(ctx context.Context) error {
 		if entries, err := os.ReadDir(s.location); err != nil || len(entries) > 0 {
 			return errors.Join(fmt.Errorf("the unmarked backup location has %v, expected nothing", entries), err)
 		}
-		s.recordFault(refusalEnd, "")
+		s.clients.recordFault(refusalEnd, "")
 		if !isLost {
 			return replaceDirectory(s.location, s.location+".aside")
 		}
-		if err := s.runCommand(ctx, "backups", "mark"); err != nil {
+		if err := s.clients.runCommand(ctx, "backups", "mark"); err != nil {
 			return err
 		}
 		return os.RemoveAll(s.location + ".aside")
@@ -257,7 +257,7 @@ func (s *schedule) restartMajority(ctx context.Context) error {
 	outboxNodes := s.nodes.Config.Outbox.Sets[0].Nodes[:count]
 	coordinators := s.nodes.Config.Coordinators[:count]
 	nodes := pickElement(s.random, outboxNodes, coordinators, slices.Concat(outboxNodes, coordinators))
-	s.recordFault("restart of a majority", nodes[0].Name)
+	s.clients.recordFault("restart of a majority", nodes[0].Name)
 	return errors.Join(
 		applyToNodes(nodes, s.faults.Kill),
 		wait.Sleep(ctx, drawDuration(s.random, 3*time.Second)),
@@ -274,7 +274,7 @@ func (s *schedule) impairNodes(ctx context.Context) (err error) {
 		if position == 0 && nodes[index].Role != cluster.RoleGateway && s.random.IntN(2) == 0 {
 			kind = "empty disk"
 		}
-		s.recordFault(kind, name)
+		s.clients.recordFault(kind, name)
 		repair, injectionError := s.impairNode(ctx, kind, name)
 		repairs = append(repairs, repair)
 		err = errors.Join(err, injectionError, wait.Sleep(ctx, drawDuration(s.random, 2*time.Second)))

@@ -52,7 +52,7 @@ func (s *schedule) loseSite(ctx context.Context) (err error) {
 	sites := s.drawSites()
 	lostNodes := sites[0]
 	kind := pickElement(s.random, "kill", "empty disk", "pause", "cut", "cut")
-	s.recordFault("loss of a site by "+kind, lostNodes[0].Site)
+	s.clients.recordFault("loss of a site by "+kind, lostNodes[0].Site)
 	var repairs []func() error
 	if kind == "cut" {
 		repair, injectionError := s.partitionNodes(ctx, lostNodes, slices.Concat(sites[1:]...))
@@ -72,7 +72,7 @@ func (s *schedule) loseSite(ctx context.Context) (err error) {
 		if err := s.waitForDemotion(ctx, lostNodes...); err != nil {
 			return err
 		}
-		s.recordFault("restart of a site while another is lost", sites[1][0].Site)
+		s.clients.recordFault("restart of a site while another is lost", sites[1][0].Site)
 		err = errors.Join(s.restartNodes(ctx, sites[1]), s.runHealthy(ctx, time.Second))
 	}
 	for _, repair := range repairs {
@@ -84,7 +84,7 @@ func (s *schedule) loseSite(ctx context.Context) (err error) {
 // cutLink requires service while two sites cannot reach each other.
 func (s *schedule) cutLink(ctx context.Context) error {
 	sites := s.drawSites()
-	s.recordFault("cut link between sites", sites[0][0].Site+" "+sites[1][0].Site)
+	s.clients.recordFault("cut link between sites", sites[0][0].Site+" "+sites[1][0].Site)
 	repair, err := s.partitionNodes(ctx, sites[0], sites[1])
 	return errors.Join(err, s.runHealthy(ctx, 4*time.Second), repair(), s.waitForPromotion(ctx))
 }

@@ -44,9 +44,10 @@ func (c *clients) createSchema(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
 	defer cancel()
 	schema := &genpinv1.Schema{
-		Documents: &genpinv1.DocumentSchema{Dimension: dimension, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT},
+		Documents:  &genpinv1.DocumentSchema{Dimension: dimension, Metric: genpinv1.Metric_METRIC_INNER_PRODUCT},
+		UniqueKeys: []*genpinv1.UniqueKeySchema{{Name: secretKeyName}},
 	}
-	for _, name := range []string{baseGroup, markedGroup, wideGroup, featureSource, scoreGroup} {
+	for _, name := range []string{baseGroup, markedGroup, wideGroup, featureSource, scoreGroup, loadedGroup, kafkaSource} {
 		schema.FeatureGroups = append(
 			schema.FeatureGroups,
 			&genpinv1.FeatureGroupSchema{Name: name, Columns: buildColumns("stamp")},
@@ -74,7 +75,7 @@ func (c *clients) recordSchema(ctx context.Context) error {
 func (c *clients) waitForSchema(ctx context.Context, query *genpinv1.DocumentQuery) error {
 	return wait.Poll(ctx, retryDelay, recoveryTimeout, func() error {
 		for _, gateway := range c.connections[cluster.RoleGateway] {
-			_, err := genpinv1.NewReadServiceClient(gateway).GetContext(ctx, &genpinv1.GetContextRequest{Documents: query})
+			_, err := genpinv1.NewReadServiceClient(gateway).GetContext(addToken(ctx, c.administratorToken), &genpinv1.GetContextRequest{Documents: query})
 			if err != nil {
 				return err
 			}

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/readlog"
@@ -69,20 +70,7 @@ func TestLoggedReadIsReplayedAfterItsBackupsWereSuperseded(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, overHTTP.Body.Close())
 	require.Equal(t, http.StatusOK, overHTTP.StatusCode)
-	var lines [][]byte
-	c.waitUntil("the reads are logged", func() bool {
-		lines = nil
-		paths, _ := filepath.Glob(filepath.Join(logDirectory, "*", "*.jsonl"))
-		for _, path := range paths {
-			content, _ := os.ReadFile(path)
-			for line := range bytes.Lines(content) {
-				if bytes.Contains(line, []byte(`"ann"`)) && json.Valid(line) {
-					lines = append(lines, line)
-				}
-			}
-		}
-		return len(lines) >= 4
-	})
+	lines := c.waitForLoggedReads(logDirectory, "ann", 4)
 	var record readlog.Record
 	require.NoError(t, json.Unmarshal(lines[0], &record))
 	c.waitForArchive(record.Generation)
@@ -92,12 +80,7 @@ func TestLoggedReadIsReplayedAfterItsBackupsWereSuperseded(t *testing.T) {
 	later := c.writeVersion(3)
 	c.waitForTrim(later.Generation)
 	c.waitForTrim(c.writeVersion(4).Generation)
-	replay := func() ([]byte, error) {
-		command := exec.CommandContext(c.ctx, clustertest.GetBinary(t), "replay", "--config", c.GetConfigPath(), "--json", "--timeout", "1m")
-		command.Stdin = bytes.NewReader(bytes.Join(lines, nil))
-		return command.CombinedOutput()
-	}
-	output, err := replay()
+	output, err := c.runReplay(lines...)
 	require.Error(t, err)
 	require.Contains(t, string(output), fmt.Sprint("restored --at ", record.Generation))
 
@@ -114,7 +97,7 @@ func TestLoggedReadIsReplayedAfterItsBackupsWereSuperseded(t *testing.T) {
 	result := c.runRestore(sourceID, "--at", fmt.Sprint(record.Generation))
 	require.Equal(t, record.Generation, result.RestoredGeneration)
 	c.startRestored(result)
-	output, err = replay()
+	output, err = c.runReplay(lines...)
 	require.NoError(t, err, "%s", output)
 	require.Equal(t, len(lines), bytes.Count(output, []byte("\n")))
 	for line := range bytes.Lines(output) {
@@ -122,6 +105,73 @@ func TestLoggedReadIsReplayedAfterItsBackupsWereSuperseded(t *testing.T) {
 		require.NoError(t, protojson.Unmarshal(line, replayed))
 		require.True(t, proto.Equal(selectContent(original), selectContent(replayed)), "%s", line)
 	}
+}
+
+func TestReadIsReplayedWithoutItsSourceAndAfterALaterGeneration(t *testing.T) {
+	t.Parallel()
+	logDirectory := t.TempDir()
+	c := startCluster(t, cluster.Shape{OutboxNodeCount: 1, CoordinatorCount: 1}, func(config *cluster.Config) {
+		config.LeaseTTL = 10 * time.Minute
+		config.ArchiveRetention = time.Hour
+		config.ReadLogDirectory = logDirectory
+	})
+	producer, err := c.client.OpenProducer(c.ctx, "crm", client.FollowSource(), client.MaxSourceLag(time.Hour))
+	require.NoError(t, err)
+	marker, err := c.client.CreateSourceMarker(c.ctx)
+	require.NoError(t, err)
+	require.NoError(t, producer.ReportSourceProgress(c.ctx, marker))
+	receipt, err := producer.Append(c.ctx, []*genpinv1.Event{newNode("contract", "")}, nil)
+	require.NoError(t, err)
+	producer.Close()
+	request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "contract"}, SessionToken: receipt.SessionToken}
+	c.waitUntil("the walk succeeds", func() bool {
+		_, err := c.client.GetContext(c.ctx, request)
+		return err == nil
+	})
+	line := c.waitForLoggedReads(logDirectory, "contract", 1)[0]
+	var record readlog.Record
+	require.NoError(t, json.Unmarshal(line, &record))
+	c.waitForArchive(record.Generation)
+	c.loseDisks()
+
+	c.startRestored(c.runRestore(c.renameCluster("replay"), "--at", fmt.Sprint(record.Generation)))
+	output, err := c.runReplay(line)
+	require.NoError(t, err, "%s", output)
+	require.Contains(t, string(output), `"contract"`)
+
+	// This write stands for the activation of an index, which the restored cluster can commit at once.
+	c.runCommand("", "stream", "delete", "crm")
+	receipt, err = c.client.Append(c.ctx, newNode("contract", ""))
+	require.NoError(t, err)
+	request.SessionToken = receipt.SessionToken
+	_, err = c.client.GetContext(c.ctx, request)
+	require.NoError(t, err)
+	output, err = c.runReplay(line)
+	require.NoError(t, err, "%s", output)
+}
+
+// waitForLoggedReads returns the lines that name id, once there are at least minCount.
+func (c *testCluster) waitForLoggedReads(logDirectory, id string, minCount int) (lines [][]byte) {
+	c.waitUntil("the reads are logged", func() bool {
+		lines = nil
+		paths, _ := filepath.Glob(filepath.Join(logDirectory, "*", "*.jsonl"))
+		for _, path := range paths {
+			content, _ := os.ReadFile(path)
+			for line := range bytes.Lines(content) {
+				if bytes.Contains(line, []byte(`"`+id+`"`)) && json.Valid(line) {
+					lines = append(lines, line)
+				}
+			}
+		}
+		return len(lines) >= minCount
+	})
+	return lines
+}
+
+func (c *testCluster) runReplay(lines ...[]byte) ([]byte, error) {
+	command := exec.CommandContext(c.ctx, clustertest.GetBinary(c.t), "replay", "--config", c.GetConfigPath(), "--json", "--timeout", "1m")
+	command.Stdin = bytes.NewReader(bytes.Join(lines, nil))
+	return command.CombinedOutput()
 }
 
 func selectContent(response *genpinv1.GetContextResponse) *genpinv1.GetContextResponse {

@@ -120,6 +120,21 @@ func TestCachesOfAnySizeChangeNoAnswerWhileDocumentsChange(t *testing.T) {
 	})
 }
 
+func TestBodiesInUseStayCachedWhileOthersAreEvicted(t *testing.T) {
+	runCacheTest(t, func(d cacheTest) {
+		cache := client.NewDocumentCache(150 << 10)
+		cached := d.openClient(cache)
+		d.requireSameAnswer(cached, newGroupSearch(0))
+		for step := range 27 {
+			d.requireSameAnswer(cached, newGroupSearch(1+step%9))
+			savedBytes := cache.GetStatistics().SavedBytes
+			d.requireSameAnswer(cached, newGroupSearch(0))
+			require.Greater(t, cache.GetStatistics().SavedBytes-savedBytes, int64(20*cachedTextBytes), "step %d", step)
+		}
+		require.Zero(t, cache.GetStatistics().RepeatedReadCount)
+	})
+}
+
 func TestReadIsRepeatedIfTheResponseWithItsBodiesWasNotReceived(t *testing.T) {
 	runCacheTest(t, func(d cacheTest) {
 		cache := client.NewDocumentCache(1 << 20)

@@ -10,6 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/coordinator"
+	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/injector"
 	"github.com/bilmora/genpin/test/simulation"
 )
 
@@ -107,5 +110,26 @@ func TestCoordinatorLeaderThatIsCutFromOneGatewayHandsOver(t *testing.T) {
 		require.NoError(c.T, err)
 		time.Sleep(4 * time.Second)
 		require.Equal(c.T, leader.term+1, waitForGroupLeader(c, "coordinator", leader.name, time.Second).term)
+	})
+}
+
+func TestLeaderWhosePublicationIsStalledHandsOver(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
+		previous := ""
+		for _, failpoint := range []string{coordinator.FailpointBeforePropose, coordinator.FailpointAfterCommit} {
+			leader := waitForGroupLeader(c, "coordinator", previous, time.Second)
+			c.SetFaults(injector.NewFailpointRequest(failpoint, faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE), leader.name)
+			ctx, cancel := context.WithTimeout(c.T.Context(), c.Config.Margin/2+3*time.Second)
+			put := &genpinv1.PutNode{Id: failpoint, Type: "node"}
+			receipt, err := c.Client.Append(ctx, &genpinv1.Event{Change: &genpinv1.Event_PutNode{PutNode: put}})
+			require.NoError(c.T, err)
+			request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: failpoint}, SessionToken: receipt.SessionToken}
+			response, err := c.Client.GetContext(ctx, request)
+			cancel()
+			require.NoError(c.T, err, failpoint)
+			require.Equal(c.T, failpoint, response.Walk.GetStart().GetId())
+			previous = leader.name
+		}
 	})
 }

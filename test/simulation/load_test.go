@@ -197,6 +197,22 @@ func TestLaterRowWinsIfItEqualsTheStoredDocument(t *testing.T) {
 	})
 }
 
+func TestReplacementDeletesTheDocumentsOfItsTemplateOnly(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		flags := "--replace --mapping " + e.writeFile("mapping.yaml", `tables:
+  - {table: articles, documents: [{id: "doc-{id}", text: text}]}
+  - {table: questions, documents: [{id: "doc-faq-{id}", text: text}]}
+`)
+		e.runLoad(e.writeFile("first.csv", "id,text\n1,kept\n2b,retracted\n"), flags, "--table questions")
+		path := e.writeFile("second.csv", "id,text\n1,kept\n")
+		require.Equal(e.T, 1, e.runLoad(path, flags, "--table questions").DeletedCount, "the remaining ids are all integers")
+
+		_, err := e.RunCommand("load --table articles "+flags+" "+e.writeFile("articles.csv", "id,text\nx,y\n"), "")
+		require.ErrorContains(e.T, err, `could delete documents "doc-faq-{id}" of table public.questions`)
+		require.Equal(e.T, "kept", e.readDocumentText("doc-faq-1"))
+	})
+}
+
 func runSlowLoadTest(t *testing.T, scenario func(entityTest)) {
 	t.Parallel()
 	options := simulation.Options{Configure: func(config *cluster.Config) { config.Outbox.BackfillEventsPerSecond = 1000 }}
@@ -213,6 +229,21 @@ func TestRepeatedLoadRestoresDocumentsThatHaveChangedSinceItsInterruption(t *tes
 		e.runLoad(path, flags)
 		require.Equal(e.T, "file", e.readDocumentText("0"))
 		require.Equal(e.T, "file", e.readDocumentText("1"))
+	})
+}
+
+func TestLoadNamesTheCommandThatCancelsAnAbandonedOne(t *testing.T) {
+	runSlowLoadTest(t, func(e entityTest) {
+		const flags = "--replace --group churn --id {id}"
+		e.interruptLoad(3*time.Second, e.writeFile("abandoned.csv", formatDocuments(6000, "abandoned")), flags)
+		_, err := e.Client.BeginBackfill(e.T.Context(), genpinv1.Store_STORE_FEATURE, "other")
+		require.Error(e.T, err)
+		_, command, hasCommand := strings.Cut(err.Error(), "`genpin ")
+		require.True(e.T, hasCommand, err)
+		_, err = e.RunCommand(strings.NewReplacer("`", "", `"`, "").Replace(command), "")
+		require.NoError(e.T, err)
+		e.runLoad(e.writeFile("corrected.csv", formatDocuments(1, "corrected")), flags)
+		require.Equal(e.T, "corrected", e.readScore("0")["text"])
 	})
 }
 

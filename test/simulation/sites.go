@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/cluster"
 )
 
@@ -41,4 +45,22 @@ func (c *Cluster) CountBytes(senders, receivers []string) (byteCount int) {
 		}
 	}
 	return byteCount
+}
+
+// NewClientAt returns a client of all sites on a new machine at one of them, which the faults of that site's nodes spare.
+func (c *Cluster) NewClientAt(site string) *client.Client {
+	c.T.Helper()
+	spec := &cluster.Node{Name: fmt.Sprintf("client-%d", c.Platform.countMachines()), Site: site}
+	require.NoError(c.T, c.Platform.AddMachine(c.Config, spec))
+	options := c.ClientOptions
+	options.Dial = c.Platform.getMachine(spec.Name).NewStack().Dial
+	opened, err := client.New(options)
+	require.NoError(c.T, err)
+	return opened
+}
+
+func (p *Platform) countMachines() int {
+	p.machinesMutex.Lock()
+	defer p.machinesMutex.Unlock()
+	return len(p.machines)
 }

@@ -174,3 +174,22 @@ func TestLeaseHasNoStalenessOnAGatewayThatMissedADeclaration(t *testing.T) {
 	c.waitUntilFresh()
 	requireNoStaleness()
 }
+
+// A restarted leader knows no staleness until it has published a head that it has read, which the killed replica prevents.
+func TestBoundedReadFailsIfALeaderWithoutStalenessAnnouncesASource(t *testing.T) {
+	c := startCluster(t, cluster.Shape{ReplicaCount: 1})
+	c.waitUntilFresh()
+	coordinator, featureReplica := c.Config.Coordinators[0].Name, c.Config.ListReplicas(cluster.StoreFeature, 0)[0].Name
+	require.NoError(t, c.Kill(featureReplica))
+	c.openProducer("other")
+	require.NoError(t, c.Kill(coordinator))
+	require.NoError(t, c.Start(coordinator))
+	c.waitForDefaultRead()
+
+	producer := c.openProducer("source", client.FollowSource())
+	c.requireNoBoundedAnswer()
+
+	defer c.followIdleSource(producer)()
+	require.NoError(t, c.Restart(featureReplica))
+	c.waitUntilFresh()
+}

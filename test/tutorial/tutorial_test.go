@@ -1,4 +1,4 @@
-// Package tutorial_test runs the code blocks of docs/tutorial.md as they stand.
+// Package tutorial_test runs the code blocks of docs/tutorial.md and docs/modelling.md as they stand.
 package tutorial_test
 
 import (
@@ -32,9 +32,9 @@ var downloadPattern = regexp.MustCompile(`(?i)^(HF_ENDPOINT|HF_HUB_(DISABLE_\w+|
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// extractTutorial returns a script of the shell blocks and the files, and the blocks of expected output.
-func extractTutorial(t *testing.T) (script string, expectedOutputs []string) {
-	content, err := os.ReadFile("../../docs/tutorial.md")
+// extractScript returns a script of the shell blocks and the files of the page at pagePath, and the blocks of expected output.
+func extractScript(t *testing.T, pagePath string) (script string, expectedOutputs []string) {
+	content, err := os.ReadFile(pagePath)
 	require.NoError(t, err)
 	for _, block := range blockPattern.FindAllStringSubmatch(string(content), -1) {
 		switch fileName, language, code := block[1], block[2], block[3]; {
@@ -48,6 +48,7 @@ func extractTutorial(t *testing.T) (script string, expectedOutputs []string) {
 			t.Fatalf("this block is neither a command, a file nor output:\n%s", block[0])
 		}
 	}
+	require.NotEmpty(t, expectedOutputs)
 	return script, expectedOutputs
 }
 
@@ -67,6 +68,35 @@ func listDownloadVariables() []string {
 	return slices.DeleteFunc(os.Environ(), func(variable string) bool { return !downloadPattern.MatchString(variable) })
 }
 
+func TestModellingPage(t *testing.T) {
+	script, expectedOutputs := extractScript(t, "../../docs/modelling.md")
+	directory := t.TempDir()
+	binary, err := supervisor.BuildBinary(t.Context(), directory)
+	require.NoError(t, err)
+
+	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	defer cancel()
+	const prologue = `set -eu
+trap 'status=$?; set +e; kill $(jobs -p); wait; cat cluster.log; exit $status' EXIT
+export GENPIN_GATEWAY=127.0.0.1:$GENPIN_PORT
+genpin up --port "$GENPIN_PORT" > cluster.log 2>&1 &
+until genpin schema > /dev/null 2>&1; do sleep 0.2; done
+`
+	command := exec.CommandContext(ctx, "bash", "-c", prologue+script)
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
+	command.Dir = directory
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Env = []string{
+		fmt.Sprint("GENPIN_PORT=", findGatewayPort()),
+		"PATH=" + filepath.Dir(binary) + string(os.PathListSeparator) + os.Getenv("PATH"),
+	}
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, string(output))
+	for _, expected := range expectedOutputs {
+		assert.Contains(t, string(output), expected)
+	}
+}
+
 func TestTutorial(t *testing.T) {
 	postgresDirectory := postgrestest.FindBinaryDirectory(t)
 	importErr := exec.Command("python", "-c", "import genpin, onnxruntime, tokenizers, huggingface_hub").Run()
@@ -75,8 +105,7 @@ func TestTutorial(t *testing.T) {
 	probe := postgrestest.Start(t) // the script starts a server of its own
 	probe.CreateVectorExtension()
 	probe.Stop()
-	script, expectedOutputs := extractTutorial(t)
-	require.NotEmpty(t, expectedOutputs)
+	script, expectedOutputs := extractScript(t, "../../docs/tutorial.md")
 
 	directory, credential := postgrestest.CreateDirectory(t)
 	binary, err := supervisor.BuildBinary(t.Context(), directory)

@@ -36,11 +36,14 @@ const (
 //
 // AdminService is served by every gateway.
 type AdminServiceClient interface {
-	// ExtendSchema adds what the schema lacks, and returns the result.
+	// ExtendSchema adds what the schema lacks, and returns the result once it is published, or after 2 s.
 	// Repeating a call changes nothing; changing a type, dimension or metric is refused. A recall can be changed.
 	ExtendSchema(ctx context.Context, in *Schema, opts ...grpc.CallOption) (*Schema, error)
 	// DropFromSchema hides groups, columns and vectors from the reads of all later generations, and returns the result.
-	// Repeating a call changes nothing.
+	// Repeating a call changes nothing. Earlier leases still read what is dropped, and writes of it are refused, except
+	// delete_features. Feature values stay on disk until their row is written again or deleted. A named vector's index is freed
+	// when the leases have expired, and the rest of its space when a replica next loads a checkpoint or, with the disk
+	// engine, is restored.
 	DropFromSchema(ctx context.Context, in *DropFromSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
 	// OpenCluster ends an initial load. Its generation is the first that is published.
 	OpenCluster(ctx context.Context, in *OpenClusterRequest, opts ...grpc.CallOption) (*OpenClusterResponse, error)
@@ -51,6 +54,9 @@ type AdminServiceClient interface {
 	// SplitShards doubles the shards of a store. The hosts divide theirs while the cluster serves.
 	SplitShards(ctx context.Context, in *SplitShardsRequest, opts ...grpc.CallOption) (*SplitShardsResponse, error)
 	// CreateSnapshot fails with LIMIT_EXCEEDED if the stores' history would exceed its budget within the ttl.
+	// A snapshot may take a replica to three quarters of its history_budget, or without one to half its data, and at least
+	// 1 GiB. If that happens later, the oldest snapshot fails, and publication goes on. The ttl is at most a quarter of
+	// erasure_deadline. Snapshots survive restarts, but not the loss of all coordinators' disks.
 	CreateSnapshot(ctx context.Context, in *CreateSnapshotRequest, opts ...grpc.CallOption) (*NamedSnapshot, error)
 	// ListSnapshots takes any token.
 	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*NamedSnapshotList, error)
@@ -162,11 +168,14 @@ func (c *adminServiceClient) DeleteSnapshot(ctx context.Context, in *DeleteSnaps
 //
 // AdminService is served by every gateway.
 type AdminServiceServer interface {
-	// ExtendSchema adds what the schema lacks, and returns the result.
+	// ExtendSchema adds what the schema lacks, and returns the result once it is published, or after 2 s.
 	// Repeating a call changes nothing; changing a type, dimension or metric is refused. A recall can be changed.
 	ExtendSchema(context.Context, *Schema) (*Schema, error)
 	// DropFromSchema hides groups, columns and vectors from the reads of all later generations, and returns the result.
-	// Repeating a call changes nothing.
+	// Repeating a call changes nothing. Earlier leases still read what is dropped, and writes of it are refused, except
+	// delete_features. Feature values stay on disk until their row is written again or deleted. A named vector's index is freed
+	// when the leases have expired, and the rest of its space when a replica next loads a checkpoint or, with the disk
+	// engine, is restored.
 	DropFromSchema(context.Context, *DropFromSchemaRequest) (*Schema, error)
 	// OpenCluster ends an initial load. Its generation is the first that is published.
 	OpenCluster(context.Context, *OpenClusterRequest) (*OpenClusterResponse, error)
@@ -177,6 +186,9 @@ type AdminServiceServer interface {
 	// SplitShards doubles the shards of a store. The hosts divide theirs while the cluster serves.
 	SplitShards(context.Context, *SplitShardsRequest) (*SplitShardsResponse, error)
 	// CreateSnapshot fails with LIMIT_EXCEEDED if the stores' history would exceed its budget within the ttl.
+	// A snapshot may take a replica to three quarters of its history_budget, or without one to half its data, and at least
+	// 1 GiB. If that happens later, the oldest snapshot fails, and publication goes on. The ttl is at most a quarter of
+	// erasure_deadline. Snapshots survive restarts, but not the loss of all coordinators' disks.
 	CreateSnapshot(context.Context, *CreateSnapshotRequest) (*NamedSnapshot, error)
 	// ListSnapshots takes any token.
 	ListSnapshots(context.Context, *ListSnapshotsRequest) (*NamedSnapshotList, error)

@@ -81,7 +81,7 @@ func (BackfillPhase) EnumDescriptor() ([]byte, []int) {
 // AppendRequest is accepted or refused as a whole.
 type AppendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty for a one-off append, which is not deduplicated.
+	// Empty for a one-off append, which is not deduplicated. The name "genpin.indexes" is the cluster's own.
 	Stream string `protobuf:"bytes,1,opt,name=stream,proto3" json:"stream,omitempty"`
 	Epoch  uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The sequence number of the first transaction. A stream's transactions are numbered from 1, without gaps.
@@ -89,7 +89,8 @@ type AppendRequest struct {
 	// Applied in order. May be empty on a stream, to record only source_checkpoint.
 	Transactions []*Transaction `protobuf:"bytes,4,rep,name=transactions,proto3" json:"transactions,omitempty"`
 	// The source's position after the last transaction. Opaque, except that a later position
-	// must compare bytewise higher if backfill chunks refer to it.
+	// must compare bytewise higher if backfill chunks refer to it. An empty one keeps the previous. Every request saves it
+	// again, so keep it small.
 	SourceCheckpoint []byte `protobuf:"bytes,5,opt,name=source_checkpoint,json=sourceCheckpoint,proto3" json:"source_checkpoint,omitempty"`
 	// Required if there is neither a transaction nor a part, and otherwise ignored. It increases within an epoch, with
 	// or without gaps. A request whose number is not above that of an earlier one is a duplicate.
@@ -211,7 +212,12 @@ func (x *AppendRequest) GetOpenRequestId() uint64 {
 // TransactionPart stages a transaction of any size. Its parts are saved but invisible until the last one commits them;
 // they then apply in order, and become visible together. Until then the stream accepts no other transaction, and no
 // source_marker. The stream's next epoch discards the parts, unless it is opened with resume_transaction. So does an
-// idle timeout, which starts an epoch.
+// idle timeout or a full outbox disk, which start an epoch.
+//
+// In an open cluster, each outbox node stages at most outbox.backfill_events_per_second. A commit of more than 8 MiB needs
+// the coordinators, and waits until the previous one is published. While the stores apply it, all other writes wait,
+// including schema changes and source markers. The rows that it replaces count towards history_budget. It is applied even
+// above the budget, but once a replica holds twice the budget, later writes wait until the floor has passed it.
 type TransactionPart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Parts are numbered from 1, without gaps. A repeated part is staged once.
@@ -220,6 +226,7 @@ type TransactionPart struct {
 	// Marks the last part, which has no events. It alone may come with a source_checkpoint or source_marker.
 	Commit bool `protobuf:"varint,3,opt,name=commit,proto3" json:"commit,omitempty"`
 	// Says where a producer that resumes the transaction continues. If it is empty, the previous one is kept.
+	// Parts after that position are kept too, so staging their events again must be harmless.
 	ResumePosition []byte `protobuf:"bytes,4,opt,name=resume_position,json=resumePosition,proto3" json:"resume_position,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -751,7 +758,8 @@ func (*Event_EraseEntity) isEvent_Change() {}
 
 // EraseEntity deletes an entity's features, its node, the edges from and to it, the unique keys that name it, and its own
 // documents with their vectors, also where those are marked invalid. An open backfill skips them from then on.
-// A backfill chunk cannot have this event.
+// A backfill chunk cannot have this event. Publication waits while the graph hosts scan their shards, unless Erase has named
+// the id within the last minute. A lease from before the erasure still reads the entity.
 type EraseEntity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -846,6 +854,8 @@ type PutFeatures struct {
 	EntityId string                 `protobuf:"bytes,1,opt,name=entity_id,json=entityId,proto3" json:"entity_id,omitempty"`
 	Group    string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
 	// Column name to value. A column without an entry is missing. An int64 may be a decimal string.
+	// A float column rounds a number to its precision. A decimal string is never rounded: a numeric column takes it only if
+	// it holds it exactly. In JSON, an integer that is not the shortest form of a float64 is refused.
 	Values *structpb.Struct `protobuf:"bytes,3,opt,name=values,proto3" json:"values,omitempty"`
 	// The encoding of package row, instead of values.
 	PackedRow     []byte `protobuf:"bytes,4,opt,name=packed_row,json=packedRow,proto3" json:"packed_row,omitempty"`
@@ -965,9 +975,11 @@ func (x *DeleteFeatures) GetGroup() string {
 
 type PutNode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique across node types.
-	Id            string           `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Type          string           `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	// Unique across node types. In JSON, an integer of any size stands for its digits, as for every id.
+	Id   string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Type string `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	// In all properties, a number is a float64. In JSON, one that would be read back as another, such as
+	// 0.10000000000000001, is refused. Above 2^53, write a float with an exponent.
 	Properties    *structpb.Struct `protobuf:"bytes,3,opt,name=properties,proto3" json:"properties,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1722,6 +1734,8 @@ func (x *DeleteVector) GetName() string {
 
 // MarkInvalid replaces an item with a mark, which says that the item's source has a value that cannot be saved.
 // A read that needs the item fails with INVALID_ITEM, and a search skips it. A put or delete of the item removes the mark.
+// A walk needs the nodes and edges in its page and on the way to a filter's values, and a marked edge even if its target
+// is missing.
 type MarkInvalid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
@@ -1809,6 +1823,8 @@ type OpenStreamRequest struct {
 	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Declares that the stream follows a source, until it is deleted. Its lag is the age of its latest source_marker, and is
 	// unknown before the first. The staleness of a read that uses its data includes that lag. The stream does not expire.
+	// A new source applies to every read from when the call returns, except to an answer without a lease at a site that is
+	// cut off. So the call needs a majority of the coordinators, and takes up to grant_window while a gateway is cut off.
 	FollowsSource bool `protobuf:"varint,3,opt,name=follows_source,json=followsSource,proto3" json:"follows_source,omitempty"`
 	// A full partition deletes its least recently used temporary stream to make room for a new stream.
 	// Opening a stream without this field makes it permanent.
@@ -1823,9 +1839,15 @@ type OpenStreamRequest struct {
 	PreviousRequestId uint64 `protobuf:"varint,7,opt,name=previous_request_id,json=previousRequestId,proto3" json:"previous_request_id,omitempty"`
 	// With follows_source: the lag above which a read without max_staleness that uses the stream's data fails with
 	// SOURCE_LAGGING. Absent keeps the stream's value, which is 5 s at first. The maximum, 365 days, never fails a read.
+	// An unknown lag counts as above it. A read with a lease or page token fails if the read that got the lease could not have
+	// used that data. A generation has the lag of the last moment at which it was the newest in the outbox, so a stalled
+	// publication is not source lag.
 	MaxSourceLag *durationpb.Duration `protobuf:"bytes,8,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
 	// With follows_source: replaces the stream's write set, so that reads depend on the stream before its first write.
-	// Absent keeps it. In either case, the outbox adds to it whatever the stream writes.
+	// Absent keeps it. In either case, the outbox adds to it whatever the stream writes, but possibly just after that
+	// has become visible. Without a declaration, a stream counts for the staleness of every read until it has written something
+	// and reported a marker. One that had events before it followed a source, or followed one before format version 4,
+	// counts as writing all data.
 	WriteSet      *WriteSet `protobuf:"bytes,9,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2302,7 +2324,7 @@ type ExportShardResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the store's shards.
 	ShardCount uint32 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
-	// The shard's rows at the lease's generation, as a chunk of a checkpoint; see Mutation and docs/store-protocol.md. It has
+	// The shard's rows at the lease's generation, as a chunk of a checkpoint; see Mutation and CheckpointData. It has
 	// no deletes, reverse edges or index rows, and the subkey of a feature row is its group.
 	Rows []byte `protobuf:"bytes,2,opt,name=rows,proto3" json:"rows,omitempty"`
 	// That of the lease's generation.
@@ -2698,6 +2720,8 @@ type BeginBackfillRequest struct {
 	RequireUniqueName bool `protobuf:"varint,3,opt,name=require_unique_name,json=requireUniqueName,proto3" json:"require_unique_name,omitempty"`
 	// Makes the backfill replace this feature group. Its chunks have only events of the group, and are hidden until it
 	// finishes. From its end generation on, the group has only their rows. If it is cancelled or expires, they are deleted.
+	// The stores hold both versions until the cluster has deleted one with a backfill of its own, during which another
+	// backfill of the store gets BACKFILL_CONFLICT. Each replacement adds about 25 bytes to the schema for good.
 	ReplacedGroup string `protobuf:"bytes,4,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2766,7 +2790,8 @@ type BackfillChunk struct {
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	// BackfillState.begin_generation.
 	BeginGeneration uint64 `protobuf:"varint,2,opt,name=begin_generation,json=beginGeneration,proto3" json:"begin_generation,omitempty"`
-	// Chunks are numbered from 1, without gaps. A repeated chunk is staged once.
+	// Chunks are numbered from 1, without gaps. A repeated chunk is staged once. They may be sent ahead; repeat one that
+	// gets SEQUENCE_GAP.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Events for this store only. One is skipped if a live event changed its key after begin_generation.
 	Events []*Event `protobuf:"bytes,4,rep,name=events,proto3" json:"events,omitempty"`

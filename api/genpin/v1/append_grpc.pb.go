@@ -40,6 +40,13 @@ const (
 //
 // AppendService is served by every outbox node, which forwards a call to the leader if necessary.
 // UNAVAILABLE and DEADLINE_EXCEEDED leave the outcome unknown: repeat the request with the same sequence numbers.
+//
+// A request that got no answer can arrive late, so a producer follows these rules, as the Go and Python clients do:
+//   - Give OpenStream a random request_id, and repeat the call with that id until it has an answer. Send that id as
+//     open_request_id of every append.
+//   - A refusal covers only its own attempt, so an earlier one without an answer may still be applied. Before giving its
+//     sequence numbers to other events, call OpenStream with expected_epoch, and continue at next_sequence.
+//   - To open the stream again without fencing a successor, pass the last request_id as previous_request_id.
 type AppendServiceClient interface {
 	// Append returns once the transactions are durable on a majority and bound to a generation.
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
@@ -53,6 +60,7 @@ type AppendServiceClient interface {
 	// GetStream returns where a stream would resume, without fencing its producer.
 	GetStream(ctx context.Context, in *GetStreamRequest, opts ...grpc.CallOption) (*StreamState, error)
 	// DeleteStream removes a stream's record, which fences its producer. The stream's events stay.
+	// A delayed OpenStream creates the stream again.
 	DeleteStream(ctx context.Context, in *DeleteStreamRequest, opts ...grpc.CallOption) (*DeleteStreamResponse, error)
 	// CreateSourceMarker returns a value for AppendRequest.source_marker. Read the source's position after this call.
 	CreateSourceMarker(ctx context.Context, in *CreateSourceMarkerRequest, opts ...grpc.CallOption) (*CreateSourceMarkerResponse, error)
@@ -66,6 +74,8 @@ type AppendServiceClient interface {
 	// The caller reads its source after this call.
 	BeginBackfill(ctx context.Context, in *BeginBackfillRequest, opts ...grpc.CallOption) (*BackfillState, error)
 	// StageBackfillChunk returns once the chunk is durable and bound to a generation. It becomes visible atomically.
+	// The call waits while the store is behind, and for outbox.backfill_events_per_second. Rewritten rows may take half of
+	// the history_budget that live events leave.
 	StageBackfillChunk(ctx context.Context, in *BackfillChunk, opts ...grpc.CallOption) (*BackfillState, error)
 	// EndBackfill refuses later chunks, and returns once every staged chunk is bound to a generation.
 	EndBackfill(ctx context.Context, in *EndBackfillRequest, opts ...grpc.CallOption) (*BackfillState, error)
@@ -236,6 +246,13 @@ func (c *appendServiceClient) EndBackfill(ctx context.Context, in *EndBackfillRe
 //
 // AppendService is served by every outbox node, which forwards a call to the leader if necessary.
 // UNAVAILABLE and DEADLINE_EXCEEDED leave the outcome unknown: repeat the request with the same sequence numbers.
+//
+// A request that got no answer can arrive late, so a producer follows these rules, as the Go and Python clients do:
+//   - Give OpenStream a random request_id, and repeat the call with that id until it has an answer. Send that id as
+//     open_request_id of every append.
+//   - A refusal covers only its own attempt, so an earlier one without an answer may still be applied. Before giving its
+//     sequence numbers to other events, call OpenStream with expected_epoch, and continue at next_sequence.
+//   - To open the stream again without fencing a successor, pass the last request_id as previous_request_id.
 type AppendServiceServer interface {
 	// Append returns once the transactions are durable on a majority and bound to a generation.
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
@@ -249,6 +266,7 @@ type AppendServiceServer interface {
 	// GetStream returns where a stream would resume, without fencing its producer.
 	GetStream(context.Context, *GetStreamRequest) (*StreamState, error)
 	// DeleteStream removes a stream's record, which fences its producer. The stream's events stay.
+	// A delayed OpenStream creates the stream again.
 	DeleteStream(context.Context, *DeleteStreamRequest) (*DeleteStreamResponse, error)
 	// CreateSourceMarker returns a value for AppendRequest.source_marker. Read the source's position after this call.
 	CreateSourceMarker(context.Context, *CreateSourceMarkerRequest) (*CreateSourceMarkerResponse, error)
@@ -262,6 +280,8 @@ type AppendServiceServer interface {
 	// The caller reads its source after this call.
 	BeginBackfill(context.Context, *BeginBackfillRequest) (*BackfillState, error)
 	// StageBackfillChunk returns once the chunk is durable and bound to a generation. It becomes visible atomically.
+	// The call waits while the store is behind, and for outbox.backfill_events_per_second. Rewritten rows may take half of
+	// the history_budget that live events leave.
 	StageBackfillChunk(context.Context, *BackfillChunk) (*BackfillState, error)
 	// EndBackfill refuses later chunks, and returns once every staged chunk is bound to a generation.
 	EndBackfill(context.Context, *EndBackfillRequest) (*BackfillState, error)

@@ -100,7 +100,17 @@ func (x *FetchCheckpointRequest) GetSplitCount() uint32 {
 	return 0
 }
 
-// CheckpointData is the next part of a checkpoint file. docs/store-protocol.md describes the format.
+// CheckpointData is the next part of a checkpoint.
+//
+// Transfers and backups have one format, whatever the engine: the 8 bytes "GPCKPT\x00\x01", a frame with a
+// CheckpointHeader, frames of versions (storekit.AppendVersion), and an empty frame. A frame is a payload length and a
+// CRC32C, both little-endian uint32, then the payload. The CRC covers the length and the payload, and continues from the
+// previous frame's.
+//
+// A backup is the object CLUSTER/STORE-SHARD/HISTORY/GENERATION-RANDOM.checkpoint in backup_url. It counts once it has been
+// read back and has a .verified marker. An increment is called GENERATION-RANDOM.after-PARENT.checkpoint, where PARENT is
+// the GENERATION-RANDOM of another backup. Each key in it replaces that key's versions in its ancestors. Write no backup to
+// a location that lacks the cluster's marker. The outbox trims its archive only below the backups that it finds there.
 type CheckpointData struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`

@@ -183,7 +183,7 @@ func (Metric) EnumDescriptor() ([]byte, []int) {
 }
 
 // Error is a failure of one item of a stream or batch. A unary call returns the
-// same content as a gRPC status with a google.rpc.ErrorInfo detail.
+// same content as a gRPC status with a google.rpc.ErrorInfo detail of the domain "genpin".
 type Error struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code.
@@ -403,6 +403,8 @@ func (x *Schema) GetReversibleEdgeTypes() []*ReversibleEdgeType {
 	return nil
 }
 
+// KeywordSchema cannot be dropped. The weights of the words come from a sample of the shared documents, and belong to the
+// generation. The cluster renews them when the number of documents has changed by 20%, or after 10 minutes with writes.
 type KeywordSchema struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	FirstGeneration uint64                 `protobuf:"varint,1,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
@@ -448,6 +450,7 @@ func (x *KeywordSchema) GetFirstGeneration() uint64 {
 }
 
 // ReversibleEdgeType makes the cluster keep a reverse edge for each edge of one type, including those that exist.
+// It adds those with a backfill of the graph store, during which another one gets BACKFILL_CONFLICT. A type stays reversible.
 type ReversibleEdgeType struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Name            string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1065,7 +1068,13 @@ type VectorSchema struct {
 	// The generation that dropped the vector, or 0.
 	EndGeneration uint64 `protobuf:"varint,5,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
 	// Below 1: searches may be approximate, and return on average at least this share of the exact top k. 1 makes them
-	// exact again. 0 keeps the setting, which is exact search at first.
+	// exact again. 0 keeps the setting, which is exact search at first. The lowest value is 0.5.
+	//
+	// Scores are exact, unless the vectors of one index exceed 16 GiB: they are then estimates, within about 0.002 of a cosine.
+	// The cluster measures the recall as soon as a fifth of the documents have changed, and otherwise every 30 s or, on a
+	// large corpus, every few minutes, but not while it trains. It trains again after half of the documents have changed or
+	// the data has drifted. A rare or new filter can be below the target until it is measured. A restarted host builds its
+	// index again before it answers approximate searches.
 	Recall float64 `protobuf:"fixed64,6,opt,name=recall,proto3" json:"recall,omitempty"`
 	// Every value that recall has had. A request cannot set it.
 	RecallChanges []*RecallChange `protobuf:"bytes,7,rep,name=recall_changes,json=recallChanges,proto3" json:"recall_changes,omitempty"`
@@ -1204,7 +1213,7 @@ func (x *RecallChange) GetFirstGeneration() uint64 {
 	return 0
 }
 
-// DropFromSchemaRequest names what to drop. A dropped name cannot be used again.
+// DropFromSchemaRequest names what to drop. A dropped name cannot be used again, and still counts towards the limits.
 type DropFromSchemaRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FeatureGroups []string               `protobuf:"bytes,1,rep,name=feature_groups,json=featureGroups,proto3" json:"feature_groups,omitempty"`

@@ -106,6 +106,8 @@ type ReplicaReport struct {
 	// What the restore in progress has received.
 	RestoredBytes uint64 `protobuf:"varint,13,opt,name=restored_bytes,json=restoredBytes,proto3" json:"restored_bytes,omitempty"`
 	// The history_bytes at which the replica pauses. Backfills are paced to stay below it, unless it is 0.
+	// Two amounts should not count towards it: up to one more budget for the generations that waited for a stalled
+	// publication, and the amount by which backfill mutations above the floor have shrunk the live data.
 	HistoryBudgetBytes uint64 `protobuf:"varint,14,opt,name=history_budget_bytes,json=historyBudgetBytes,proto3" json:"history_budget_bytes,omitempty"`
 	// Set while the replica has applied all that it can, and this outbox set has delivered less than another, or nothing
 	// for 200 ms or more while the directive's head_generation was higher.
@@ -795,8 +797,8 @@ type Publication struct {
 	IsAwaitingReports bool `protobuf:"varint,7,opt,name=is_awaiting_reports,json=isAwaitingReports,proto3" json:"is_awaiting_reports,omitempty"`
 	// Of the streams that follow a source, the one that lags most.
 	OldestSource string `protobuf:"bytes,8,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
-	// Only before format version 4: no progress of some source has been published, so
-	// no staleness that was announced earlier holds any more.
+	// No progress of some source has been published, so no staleness that was announced earlier holds any more.
+	// Set only while the leader has no ConfirmResponse.sources: before format version 4, or while it knows no staleness.
 	IsSourceUnreported bool `protobuf:"varint,9,opt,name=is_source_unreported,json=isSourceUnreported,proto3" json:"is_source_unreported,omitempty"`
 	// The streams whose lag at published_generation exceeds their max_source_lag: an encoded SourceList, without lags.
 	LaggingSources []byte `protobuf:"bytes,20,opt,name=lagging_sources,json=laggingSources,proto3" json:"lagging_sources,omitempty"`

@@ -141,9 +141,11 @@ type CallResultBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*CallResult          `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// As in ContextResultBatch. Only reads use it.
-	IsOverloaded  bool `protobuf:"varint,2,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOverloaded bool `protobuf:"varint,2,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// As in ContextResultBatch. Only reads use it.
+	ReadsOtherSites bool `protobuf:"varint,3,opt,name=reads_other_sites,json=readsOtherSites,proto3" json:"reads_other_sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CallResultBatch) Reset() {
@@ -186,6 +188,13 @@ func (x *CallResultBatch) GetResults() []*CallResult {
 func (x *CallResultBatch) GetIsOverloaded() bool {
 	if x != nil {
 		return x.IsOverloaded
+	}
+	return false
+}
+
+func (x *CallResultBatch) GetReadsOtherSites() bool {
+	if x != nil {
+		return x.ReadsOtherSites
 	}
 	return false
 }
@@ -266,10 +275,11 @@ const file_genpin_v1_direct_proto_rawDesc = "" +
 	"\fsend_time_us\x18\x05 \x01(\x04R\n" +
 	"sendTimeUsB\n" +
 	"\n" +
-	"\b_request\"g\n" +
+	"\b_request\"\x93\x01\n" +
 	"\x0fCallResultBatch\x12/\n" +
 	"\aresults\x18\x01 \x03(\v2\x15.genpin.v1.CallResultR\aresults\x12#\n" +
-	"\ris_overloaded\x18\x02 \x01(\bR\fisOverloaded\"`\n" +
+	"\ris_overloaded\x18\x02 \x01(\bR\fisOverloaded\x12*\n" +
+	"\x11reads_other_sites\x18\x03 \x01(\bR\x0freadsOtherSites\"`\n" +
 	"\n" +
 	"CallResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +

@@ -148,6 +148,16 @@ func (m *CallResultBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsOtherSites {
+		i--
+		if m.ReadsOtherSites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsOverloaded {
 		i--
 		if m.IsOverloaded {
@@ -280,6 +290,9 @@ func (m *CallResultBatch) SizeVT() (n int) {
 		}
 	}
 	if m.IsOverloaded {
+		n += 2
+	}
+	if m.ReadsOtherSites {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -617,6 +630,26 @@ func (m *CallResultBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsOtherSites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsOtherSites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1086,6 +1119,26 @@ func (m *CallResultBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsOtherSites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsOtherSites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,6 +28,15 @@ const (
 //
 // HostService is served by every coordinator. It fails with NOT_LEADER on a member that is not, or is no longer,
 // the leader.
+//
+// A host with several shards follows these rules, besides those of docs/store-protocol.md:
+//   - List further shards in SubscribeRequest.additional_shards, and set accepts_repeats_control.
+//   - Route a lookup by its key's hash. A query that needs a shard which the host lacks fails with STORE_UNAVAILABLE and
+//     names that shard; it never gets an empty result. Rules 7 and 8 apply to each shard that a query reads.
+//   - A search covers exactly its shards. Refuse one without any, unless the host has only the shard of its cluster file.
+//   - Add the shards that a directive lists, delete one only when it is_released, and report the directive's
+//     placement_version after both.
+//   - In the graph store, give each of a request's walks a result. An empty one makes the gateway use lookups.
 type HostServiceClient interface {
 	// ReportHostProgress is CoordinatorService.ReportProgress, with the same timing, for a process that holds any
 	// number of shards of one store.
@@ -61,6 +70,15 @@ type HostService_ReportHostProgressClient = grpc.BidiStreamingClient[HostReport,
 //
 // HostService is served by every coordinator. It fails with NOT_LEADER on a member that is not, or is no longer,
 // the leader.
+//
+// A host with several shards follows these rules, besides those of docs/store-protocol.md:
+//   - List further shards in SubscribeRequest.additional_shards, and set accepts_repeats_control.
+//   - Route a lookup by its key's hash. A query that needs a shard which the host lacks fails with STORE_UNAVAILABLE and
+//     names that shard; it never gets an empty result. Rules 7 and 8 apply to each shard that a query reads.
+//   - A search covers exactly its shards. Refuse one without any, unless the host has only the shard of its cluster file.
+//   - Add the shards that a directive lists, delete one only when it is_released, and report the directive's
+//     placement_version after both.
+//   - In the graph store, give each of a request's walks a result. An empty one makes the gateway use lookups.
 type HostServiceServer interface {
 	// ReportHostProgress is CoordinatorService.ReportProgress, with the same timing, for a process that holds any
 	// number of shards of one store.

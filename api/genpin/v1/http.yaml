@@ -1,4 +1,5 @@
-# HTTP/JSON routes of the public services.
+# HTTP/JSON routes of the public services. Gateways serve ReadService and AdminService, and outbox nodes AppendService.
+# A GET takes the request's fields as query parameters, as in /v1/streams?stream=NAME.
 type: google.api.Service
 config_version: 3
 http:

@@ -379,7 +379,10 @@ func (x *MutationList) GetMutations() []*Mutation {
 // generation that wrote the edge, as 8 big-endian bytes, followed by the edge's value.
 //
 // A delete with the subkey 0xfe is an erasure. It deletes every row of its key, except the unique keys. Every shard of the
-// graph store gets it, and also deletes the edges, reverse edges and unique keys that lead to the key.
+// graph store gets it, and also deletes the edges, reverse edges and unique keys that lead to the key. An open backfill's later
+// writes of those rows are skipped.
+//
+// The value of an item that is marked as invalid begins with three bytes 0xff.
 type Mutation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`

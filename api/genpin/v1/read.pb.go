@@ -31,6 +31,8 @@ const (
 	CacheAction_CACHE_ACTION_STORE CacheAction = 1
 	// The document has only id, written_generation and score. Take its body from the cache.
 	CacheAction_CACHE_ACTION_LOAD CacheAction = 2
+	// As CACHE_ACTION_LOAD, and keep the body as if it had been received now.
+	CacheAction_CACHE_ACTION_RENEW CacheAction = 3
 )
 
 // Enum value maps for CacheAction.
@@ -39,11 +41,13 @@ var (
 		0: "CACHE_ACTION_UNSPECIFIED",
 		1: "CACHE_ACTION_STORE",
 		2: "CACHE_ACTION_LOAD",
+		3: "CACHE_ACTION_RENEW",
 	}
 	CacheAction_value = map[string]int32{
 		"CACHE_ACTION_UNSPECIFIED": 0,
 		"CACHE_ACTION_STORE":       1,
 		"CACHE_ACTION_LOAD":        2,
+		"CACHE_ACTION_RENEW":       3,
 	}
 )
 
@@ -201,10 +205,13 @@ type GetContextRequest struct {
 	// From an earlier response or an append receipt: the generation is at least the token's. Tokens that are joined
 	// with "." all apply.
 	SessionToken string `protobuf:"bytes,4,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
-	// From an earlier response: the generation is exactly the token's.
+	// From an earlier response: the generation is exactly the token's. A session_token that is newer is refused.
 	LeaseToken string `protobuf:"bytes,5,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	// Permits a generation older than the newest, and a source beyond its max_source_lag. It fails if none is this fresh.
 	// Not allowed with lease_token or walk.page_token.
+	// The generation is the newest that the gateway knows and the needed shards can serve. Without the coordinators, such a
+	// read works for up to grant_window. In a cluster with sites it goes on after that without a lease, and waits if it
+	// misses the bound.
 	MaxStaleness *durationpb.Duration `protobuf:"bytes,6,opt,name=max_staleness,json=maxStaleness,proto3" json:"max_staleness,omitempty"`
 	// The Go and Python clients set it themselves.
 	DocumentCache *DocumentCache `protobuf:"bytes,9,opt,name=document_cache,json=documentCache,proto3" json:"document_cache,omitempty"`
@@ -306,8 +313,10 @@ type DocumentCache struct {
 	// The caller holds every body that it has received in this epoch or later. It is less than 32,768 below epoch.
 	OldestEpoch    uint32 `protobuf:"varint,3,opt,name=oldest_epoch,json=oldestEpoch,proto3" json:"oldest_epoch,omitempty"`
 	NeedsAllBodies bool   `protobuf:"varint,4,opt,name=needs_all_bodies,json=needsAllBodies,proto3" json:"needs_all_bodies,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The caller understands CACHE_ACTION_RENEW. Without that, a body that is in use is evicted as early as any other.
+	AcceptsRenewals bool `protobuf:"varint,5,opt,name=accepts_renewals,json=acceptsRenewals,proto3" json:"accepts_renewals,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DocumentCache) Reset() {
@@ -364,6 +373,13 @@ func (x *DocumentCache) GetOldestEpoch() uint32 {
 func (x *DocumentCache) GetNeedsAllBodies() bool {
 	if x != nil {
 		return x.NeedsAllBodies
+	}
+	return false
+}
+
+func (x *DocumentCache) GetAcceptsRenewals() bool {
+	if x != nil {
+		return x.AcceptsRenewals
 	}
 	return false
 }
@@ -634,7 +650,8 @@ type WalkQuery struct {
 	EdgeTypes []string `protobuf:"bytes,2,rep,name=edge_types,json=edgeTypes,proto3" json:"edge_types,omitempty"`
 	// The most steps in the response; 0 means 1,000.
 	PageSize uint32 `protobuf:"varint,3,opt,name=page_size,json=pageSize,proto3" json:"page_size,omitempty"`
-	// Walk.next_page_token of the previous page. It holds that page's lease.
+	// Walk.next_page_token of the previous page. It holds that page's lease, and works only with the same start, edge_types
+	// and filters. Every page repeats Walk.start, and the features and documents if they are requested.
 	PageToken string `protobuf:"bytes,4,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
 	// At most one for each hop.
 	Filters []*HopFilter `protobuf:"bytes,5,rep,name=filters,proto3" json:"filters,omitempty"`
@@ -728,6 +745,7 @@ func (x *WalkQuery) GetReverseHops() []uint32 {
 }
 
 // HopFilter keeps the steps of one hop whose edge and target node both match. The walk does not continue from the others.
+// It cannot skip an invalid edge, or the invalid target of an edge that it keeps.
 type HopFilter struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 for the first edge type.
@@ -810,6 +828,7 @@ type Predicate struct {
 	// The operands: any number for OPERATOR_EQUAL, one for a range, none for OPERATOR_EXISTS.
 	Values []string `protobuf:"bytes,8,rep,name=values,proto3" json:"values,omitempty"`
 	// For documents, instead of values: the operands are those values of the whole walk that have the type.
+	// Values of 1,024 bytes or more are ignored. Schema.filter_restrictions apply to VALUE_TYPE_TEXT.
 	FromWalk      *WalkProperty `protobuf:"bytes,9,opt,name=from_walk,json=fromWalk,proto3" json:"from_walk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -924,6 +943,7 @@ type DocumentQuery struct {
 	// Instead of a search: fetches those of the documents that exist, with the score 0. Excludes the fields above, except omit_text.
 	Ids []string `protobuf:"bytes,7,rep,name=ids,proto3" json:"ids,omitempty"`
 	// Adds the own documents of this entity to the shared ones.
+	// They are in no index: each search reads them all, and compares them exactly.
 	OwnerId string `protobuf:"bytes,8,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
 	// Instead of owner_id. A key or a hop that gives no entity adds no documents, and a hop that gives several is refused.
 	Owner *EntityReference `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
@@ -931,6 +951,10 @@ type DocumentQuery struct {
 	Exact bool `protobuf:"varint,10,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Needs Schema.keywords. Alone, it ranks the documents that have any of its words by BM25. With vector, the score is
 	// the sum of 1 / (60 + rank) over the top k of both rankings.
+	//
+	// BM25 has k1 = 1.2 and b = 0.75. Letter case and Unicode's compatibility forms are ignored; accents and word endings are
+	// not. Words that "-", "_" or "." join also count as one, so "e-4012" finds "E-4012" before a text with "E" and "4012".
+	// Chinese, Japanese and Thai are matched by characters and pairs of them.
 	Text          string `protobuf:"bytes,11,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1049,7 +1073,8 @@ type LabelFilter struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// At most one of values and from_walk is set. A filter with neither matches no document.
 	Values []string `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
-	// Takes the values from the whole walk, whatever the page. If that has none, no document matches.
+	// Takes the values from the whole walk, whatever the page. If that has none, no document matches. A walk with too many
+	// steps up to that hop fails with LIMIT_EXCEEDED.
 	FromWalk      *WalkProperty `protobuf:"bytes,3,opt,name=from_walk,json=fromWalk,proto3" json:"from_walk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1107,7 +1132,8 @@ func (x *LabelFilter) GetFromWalk() *WalkProperty {
 }
 
 // WalkProperty selects a property of the nodes at one hop. Strings count as they are, numbers
-// and booleans in their JSON form, and lists element by element.
+// and booleans in their JSON form, and lists element by element. Nulls and objects are ignored. A number has its shortest
+// form, with an exponent only below 10^-6 and from 10^21 on: 19.9, 0.00001, 1000000000000000, 1e+21.
 type WalkProperty struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 is the start node; 1 is the targets of the first edge type.
@@ -1171,7 +1197,8 @@ type GetContextResponse struct {
 	SessionToken string               `protobuf:"bytes,3,opt,name=session_token,json=sessionToken,proto3" json:"session_token,omitempty"`
 	LeaseToken   string               `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	// How long lease_token stays valid, counted from when the request was sent. Absent if the
-	// read grants no lease; a read on a lease token does not extend that lease.
+	// read grants no lease; a read on a lease token does not extend that lease. A token without a lease may fail with
+	// LEASE_EXPIRED at any time.
 	LeaseDuration      *durationpb.Duration `protobuf:"bytes,5,opt,name=lease_duration,json=leaseDuration,proto3" json:"lease_duration,omitempty"`
 	PublicationBlocker *PublicationBlocker  `protobuf:"bytes,6,opt,name=publication_blocker,json=publicationBlocker,proto3" json:"publication_blocker,omitempty"`
 	// The selected groups that exist, ordered by entity id, then by name.
@@ -1793,12 +1820,14 @@ type ContextRequest struct {
 	// Chosen by the client and returned in the result.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// 0 means the gateway's default.
-	TimeoutMs uint32             `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	Request   *GetContextRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,2,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Without it, the element is a ping, which gets an error at once.
+	Request *GetContextRequest `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	// A W3C traceparent, if the caller traces this read.
 	Traceparent string `protobuf:"bytes,4,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
 	// When timeout_ms began, in microseconds of any monotonic clock of the client. The gateway then counts the time that
 	// the request has waited on its way. With 0, timeout_ms begins when the gateway reads the request.
+	// A request that has expired on its way gets OVERLOADED without being executed.
 	SendTimeUs    uint64 `protobuf:"varint,5,opt,name=send_time_us,json=sendTimeUs,proto3" json:"send_time_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1873,9 +1902,12 @@ type ContextResultBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*ContextResult       `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The gateway is overloaded, and this stream has more than its share. The client should withhold its next reads.
-	IsOverloaded  bool `protobuf:"varint,2,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsOverloaded bool `protobuf:"varint,2,opt,name=is_overloaded,json=isOverloaded,proto3" json:"is_overloaded,omitempty"`
+	// Other sites answer most of this gateway's queries at present. The client should prefer a gateway without this, also a
+	// more distant one. It means nothing in a batch without a response.
+	ReadsOtherSites bool `protobuf:"varint,3,opt,name=reads_other_sites,json=readsOtherSites,proto3" json:"reads_other_sites,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ContextResultBatch) Reset() {
@@ -1918,6 +1950,13 @@ func (x *ContextResultBatch) GetResults() []*ContextResult {
 func (x *ContextResultBatch) GetIsOverloaded() bool {
 	if x != nil {
 		return x.IsOverloaded
+	}
+	return false
+}
+
+func (x *ContextResultBatch) GetReadsOtherSites() bool {
+	if x != nil {
+		return x.ReadsOtherSites
 	}
 	return false
 }
@@ -2100,10 +2139,11 @@ func (*GetEndpointsRequest) Descriptor() ([]byte, []int) {
 }
 
 type Endpoints struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId        string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	GatewayAddresses []string               `protobuf:"bytes,2,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
-	OutboxAddresses  []string               `protobuf:"bytes,3,rep,name=outbox_addresses,json=outboxAddresses,proto3" json:"outbox_addresses,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Send it as the gRPC metadata or HTTP header genpin-cluster-id, and a node of another cluster refuses the call.
+	ClusterId        string   `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	GatewayAddresses []string `protobuf:"bytes,2,rep,name=gateway_addresses,json=gatewayAddresses,proto3" json:"gateway_addresses,omitempty"`
+	OutboxAddresses  []string `protobuf:"bytes,3,rep,name=outbox_addresses,json=outboxAddresses,proto3" json:"outbox_addresses,omitempty"`
 	// The site of the node that answers, if it has one. Clients prefer the site with the shortest round trip.
 	Site          string `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2181,12 +2221,13 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\vlease_token\x18\x05 \x01(\tR\n" +
 	"leaseToken\x12>\n" +
 	"\rmax_staleness\x18\x06 \x01(\v2\x19.google.protobuf.DurationR\fmaxStaleness\x12?\n" +
-	"\x0edocument_cache\x18\t \x01(\v2\x18.genpin.v1.DocumentCacheR\rdocumentCache\"\x82\x01\n" +
+	"\x0edocument_cache\x18\t \x01(\v2\x18.genpin.v1.DocumentCacheR\rdocumentCache\"\xad\x01\n" +
 	"\rDocumentCache\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\rR\x05epoch\x12!\n" +
 	"\foldest_epoch\x18\x03 \x01(\rR\voldestEpoch\x12(\n" +
-	"\x10needs_all_bodies\x18\x04 \x01(\bR\x0eneedsAllBodies\"\x93\x01\n" +
+	"\x10needs_all_bodies\x18\x04 \x01(\bR\x0eneedsAllBodies\x12)\n" +
+	"\x10accepts_renewals\x18\x05 \x01(\bR\x0facceptsRenewals\"\x93\x01\n" +
 	"\fFeatureQuery\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x16\n" +
@@ -2317,10 +2358,11 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"\arequest\x18\x03 \x01(\v2\x1c.genpin.v1.GetContextRequestR\arequest\x12 \n" +
 	"\vtraceparent\x18\x04 \x01(\tR\vtraceparent\x12 \n" +
 	"\fsend_time_us\x18\x05 \x01(\x04R\n" +
-	"sendTimeUs\"m\n" +
+	"sendTimeUs\"\x99\x01\n" +
 	"\x12ContextResultBatch\x122\n" +
 	"\aresults\x18\x01 \x03(\v2\x18.genpin.v1.ContextResultR\aresults\x12#\n" +
-	"\ris_overloaded\x18\x02 \x01(\bR\fisOverloaded\"\x82\x01\n" +
+	"\ris_overloaded\x18\x02 \x01(\bR\fisOverloaded\x12*\n" +
+	"\x11reads_other_sites\x18\x03 \x01(\bR\x0freadsOtherSites\"\x82\x01\n" +
 	"\rContextResult\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x129\n" +
 	"\bresponse\x18\x02 \x01(\v2\x1d.genpin.v1.GetContextResponseR\bresponse\x12&\n" +
@@ -2336,11 +2378,12 @@ const file_genpin_v1_read_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
 	"\x11gateway_addresses\x18\x02 \x03(\tR\x10gatewayAddresses\x12)\n" +
 	"\x10outbox_addresses\x18\x03 \x03(\tR\x0foutboxAddresses\x12\x12\n" +
-	"\x04site\x18\x04 \x01(\tR\x04site*Z\n" +
+	"\x04site\x18\x04 \x01(\tR\x04site*r\n" +
 	"\vCacheAction\x12\x1c\n" +
 	"\x18CACHE_ACTION_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CACHE_ACTION_STORE\x10\x01\x12\x15\n" +
-	"\x11CACHE_ACTION_LOAD\x10\x02*\xad\x01\n" +
+	"\x11CACHE_ACTION_LOAD\x10\x02\x12\x16\n" +
+	"\x12CACHE_ACTION_RENEW\x10\x03*\xad\x01\n" +
 	"\bOperator\x12\x18\n" +
 	"\x14OPERATOR_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eOPERATOR_EQUAL\x10\x01\x12\x16\n" +

@@ -34,9 +34,12 @@ const (
 type ReadServiceClient interface {
 	// GetContext reads features, a graph walk and documents from one published generation.
 	GetContext(ctx context.Context, in *GetContextRequest, opts ...grpc.CallOption) (*GetContextResponse, error)
-	// StreamContexts multiplexes GetContext calls. Results arrive in any order.
+	// StreamContexts multiplexes GetContext calls. Results arrive in any order, and a failed read does not end the call.
+	// After the client closes its side, the gateway sends the remaining results and ends the call. A client that does not
+	// take its results gets OVERLOADED, or loses its connection.
 	StreamContexts(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[ContextRequestBatch, ContextResultBatch], error)
 	// WatchGenerations sends the published generation whenever it advances. It may skip generations.
+	// It ends with UNAVAILABLE when the gateway becomes unhealthy; call another.
 	WatchGenerations(ctx context.Context, in *WatchGenerationsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[WatchGenerationsResponse], error)
 	// GetSchema returns the schema of the request's generation, or else of the newest published one.
 	GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
@@ -122,9 +125,12 @@ func (c *readServiceClient) GetEndpoints(ctx context.Context, in *GetEndpointsRe
 type ReadServiceServer interface {
 	// GetContext reads features, a graph walk and documents from one published generation.
 	GetContext(context.Context, *GetContextRequest) (*GetContextResponse, error)
-	// StreamContexts multiplexes GetContext calls. Results arrive in any order.
+	// StreamContexts multiplexes GetContext calls. Results arrive in any order, and a failed read does not end the call.
+	// After the client closes its side, the gateway sends the remaining results and ends the call. A client that does not
+	// take its results gets OVERLOADED, or loses its connection.
 	StreamContexts(grpc.BidiStreamingServer[ContextRequestBatch, ContextResultBatch]) error
 	// WatchGenerations sends the published generation whenever it advances. It may skip generations.
+	// It ends with UNAVAILABLE when the gateway becomes unhealthy; call another.
 	WatchGenerations(*WatchGenerationsRequest, grpc.ServerStreamingServer[WatchGenerationsResponse]) error
 	// GetSchema returns the schema of the request's generation, or else of the newest published one.
 	GetSchema(context.Context, *GetSchemaRequest) (*Schema, error)

@@ -152,6 +152,16 @@ func (m *DocumentCache) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsRenewals {
+		i--
+		if m.AcceptsRenewals {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.NeedsAllBodies {
 		i--
 		if m.NeedsAllBodies {
@@ -1580,6 +1590,16 @@ func (m *ContextResultBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReadsOtherSites {
+		i--
+		if m.ReadsOtherSites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IsOverloaded {
 		i--
 		if m.IsOverloaded {
@@ -1886,6 +1906,9 @@ func (m *DocumentCache) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldestEpoch))
 	}
 	if m.NeedsAllBodies {
+		n += 2
+	}
+	if m.AcceptsRenewals {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2478,6 +2501,9 @@ func (m *ContextResultBatch) SizeVT() (n int) {
 	if m.IsOverloaded {
 		n += 2
 	}
+	if m.ReadsOtherSites {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2958,6 +2984,26 @@ func (m *DocumentCache) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsAllBodies = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRenewals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRenewals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6839,6 +6885,26 @@ func (m *ContextResultBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsOtherSites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsOtherSites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7754,6 +7820,26 @@ func (m *DocumentCache) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsAllBodies = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsRenewals", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsRenewals = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11768,6 +11854,26 @@ func (m *ContextResultBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsOverloaded = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadsOtherSites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadsOtherSites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

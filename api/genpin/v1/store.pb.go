@@ -208,8 +208,9 @@ type StoreReadResponse struct {
 	HistoryId uint64 `protobuf:"varint,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// One for each distinct generation at which a query was answered, unless its schema_generation is 0.
 	Schemas []*GenerationSchema `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty"`
-	// The queries that have no result here, because they wait for a disk. A later response with the same id answers them as
-	// if the request had no others. The indexes ascend, and count the request's lookups, then its searches, then its walks.
+	// The queries that have no result here, because they wait for a disk or are slow searches. A later response with the same
+	// id answers them as if the request had no others, and may postpone some again. The indexes ascend, and count the
+	// request's lookups, then its searches, then its walks.
 	PostponedQueries []uint32 `protobuf:"varint,9,rep,packed,name=postponed_queries,json=postponedQueries,proto3" json:"postponed_queries,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -362,7 +363,8 @@ func (x *GenerationSchema) GetSchemaGeneration() uint64 {
 	return 0
 }
 
-// Lookup reads rows of one key. Rows that are absent or deleted are left out.
+// Lookup reads rows of one key. Rows that are absent or deleted are left out. A replica that ignores version_limit and
+// byte_limit gives the same answers, but one very large node or row can then delay or fail its other reads.
 type Lookup struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
@@ -1138,6 +1140,8 @@ type SearchQuery struct {
 	Trial *SearchTrial `protobuf:"bytes,12,opt,name=trial,proto3" json:"trial,omitempty"`
 	// Instead of vector: ranks by BM25. Only the built-in engines can.
 	Text string `protobuf:"bytes,13,opt,name=text,proto3" json:"text,omitempty"`
+	// If not 0: the result may end after this many hits, although k is larger. The other shards probably have the rest.
+	HitLimit uint32 `protobuf:"varint,14,opt,name=hit_limit,json=hitLimit,proto3" json:"hit_limit,omitempty"`
 	// That of shards, as in ShardIdentity.
 	SplitCount    uint32 `protobuf:"varint,20,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1263,6 +1267,13 @@ func (x *SearchQuery) GetText() string {
 		return x.Text
 	}
 	return ""
+}
+
+func (x *SearchQuery) GetHitLimit() uint32 {
+	if x != nil {
+		return x.HitLimit
+	}
+	return 0
 }
 
 func (x *SearchQuery) GetSplitCount() uint32 {
@@ -1847,7 +1858,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x12scanned_through_id\x18\n" +
 	" \x01(\fR\x10scannedThroughId\x12#\n" +
 	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
-	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xee\x03\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\x8b\x04\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1865,7 +1876,8 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"vectorName\x12\x14\n" +
 	"\x05exact\x18\v \x01(\bR\x05exact\x12,\n" +
 	"\x05trial\x18\f \x01(\v2\x16.genpin.v1.SearchTrialR\x05trial\x12\x12\n" +
-	"\x04text\x18\r \x01(\tR\x04text\x12\x1f\n" +
+	"\x04text\x18\r \x01(\tR\x04text\x12\x1b\n" +
+	"\thit_limit\x18\x0e \x01(\rR\bhitLimit\x12\x1f\n" +
 	"\vsplit_count\x18\x14 \x01(\rR\n" +
 	"splitCount\"M\n" +
 	"\x0eKeywordWeights\x12%\n" +

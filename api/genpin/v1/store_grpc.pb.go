@@ -33,6 +33,7 @@ type StoreServiceClient interface {
 	// Read answers each batch with one response. Responses may arrive in any order.
 	Read(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[StoreReadRequest, StoreReadResponse], error)
 	// GetSchema returns the schema as of the replica's durable generation, if the replica has the request's generation.
+	// It refuses another history_id. The generation may be below the floor.
 	GetSchema(ctx context.Context, in *GetSchemaRequest, opts ...grpc.CallOption) (*Schema, error)
 	// ListShards is optional for a replica whose shards never move. A gateway calls it while no coordinator has given it routes.
 	ListShards(ctx context.Context, in *ListShardsRequest, opts ...grpc.CallOption) (*ListShardsResponse, error)
@@ -88,6 +89,7 @@ type StoreServiceServer interface {
 	// Read answers each batch with one response. Responses may arrive in any order.
 	Read(grpc.BidiStreamingServer[StoreReadRequest, StoreReadResponse]) error
 	// GetSchema returns the schema as of the replica's durable generation, if the replica has the request's generation.
+	// It refuses another history_id. The generation may be below the floor.
 	GetSchema(context.Context, *GetSchemaRequest) (*Schema, error)
 	// ListShards is optional for a replica whose shards never move. A gateway calls it while no coordinator has given it routes.
 	ListShards(context.Context, *ListShardsRequest) (*ListShardsResponse, error)

@@ -3,6 +3,27 @@
 // It has its own model of the source and shares no logic with the servers. Receipts give each transaction's
 // generation and position. An answer at generation G is compared once every transaction that could be in G
 // has its receipt; until then it waits as a list of digests.
+//
+// A transaction with an upper-bound receipt or an unknown outcome may appear at any generation that its receipt
+// permits. The checks are:
+//
+//   - P1: Every acknowledged generation is published within 3 minutes of the end of the load. Up to 100,000 written
+//     customers and 100 written documents are then read back. Offsets grow with generations.
+//   - P2: Every feature row, node, edge and document of every answer has the content and written generation that the
+//     model has at the answer's generation, and no row or step is missing.
+//   - P3: A default read is not below any generation that a client had seen published before it was sent, and a session
+//     does not go backwards.
+//   - P4: Store errors name a store and shard. The reported staleness is within the bound, and not less than the time
+//     since a later generation was acknowledged.
+//   - P5: A default read gets a full lease. A leased read returns the lease's generation, and LEASE_EXPIRED only after
+//     the lease has ended.
+//   - P6: Follows from P2 and the receipts. A backfill chunk becomes visible at one generation.
+//   - P7: A transaction's generation is above every one that was committed before it was submitted, and not below its
+//     predecessor's.
+//   - P8: Every hit's version, filter, score and order. After the load, 1,000 random answers are compared with a
+//     float64 search of all documents, with a tolerance of 10⁻⁶. With recall, documents may be missing, but not from a
+//     short answer or a search for their own vector, and a quarter of the leased reads repeat a search and must get the
+//     same hits.
 package check
 
 import (

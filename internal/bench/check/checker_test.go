@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,15 +51,20 @@ func TestHistoryEqualsLinearSearch(t *testing.T) {
 func TestEntryTableEqualsMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	table := newEntryTable()
-	expected := map[source.Key]versionEntry{}
+	expected := map[source.Key]newestEntry{}
 	for i := range 4 * stripeCount * stripeCount {
 		key := source.NewKey(source.KindDevice, random.Uint32N(12_000), random.IntN(2), random.IntN(8))
 		require.Equal(t, expected[key], table.get(key))
-		expected[key] = versionEntry{ordinal: uint32(i + 1)}
+		expected[key] = newestEntry{previous: uint32(i + 1)}
 		table.put(key, expected[key])
 	}
 	require.Len(t, expected, table.count)
 	require.Len(t, slices.Collect(table.iterateKeys(7)), table.count)
+	slotCount := 0
+	for index := range table.stripes {
+		slotCount += len(table.stripes[index].slots)
+	}
+	require.Less(t, slotCount*int(unsafe.Sizeof(entrySlot{}))/table.count, 64, "bytes for each key")
 }
 
 func TestCountsAnswerOlderThanVersionWindowAsUnchecked(t *testing.T) {

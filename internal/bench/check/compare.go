@@ -117,7 +117,7 @@ func (c *comparer) prefetchDocuments() {
 		}
 		entry := &c.model.documents.newestByIndex[hit.key.Index()]
 		summary := &c.documents[hit.key.Index()]
-		c.prefetchedSum += entry.generation + uint64(entry.links[len(linkStrides)-1])
+		c.prefetchedSum += entry.generation + uint64(entry.previous)
 		c.prefetchedSum += uint64(summary.stamp) + uint64(summary.vector.Topic)
 	}
 }

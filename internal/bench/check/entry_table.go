@@ -1,15 +1,21 @@
 package check
 
 import (
+	"fmt"
 	"iter"
 	"math/bits"
+	"runtime"
 
 	"github.com/bilmora/genpin/internal/bench/source"
+	"github.com/bilmora/genpin/internal/offheap"
 )
 
 const (
 	stripeBits  = 8
 	stripeCount = 1 << stripeBits
+	// A stripe grows by 1/growthDivisor once more than maxLoadPercent of its slots are used.
+	maxLoadPercent = 70
+	growthDivisor  = 2
 )
 
 // entryTable is a hash table with linear probing, in which the keys of one customer are adjacent. An answer looks up
@@ -21,19 +27,32 @@ type entryTable struct {
 	count   int
 }
 
+// entrySlot is unused if its key is 0, which is no valid key.
+type entrySlot struct {
+	key   source.Key
+	entry newestEntry
+}
+
 type entryStripe struct {
-	// At most half of keys are used. 0 is no valid key, and marks the others.
-	keys    []source.Key
-	entries []versionEntry
-	count   int
+	// slots is in memory, outside the Go heap, where it would double the garbage between two collections.
+	slots  []entrySlot
+	memory *offheap.Arena
+	count  int
 }
 
 func newEntryTable() *entryTable {
 	t := &entryTable{}
+	arenas := new([stripeCount]offheap.Arena)
 	for index := range t.stripes {
+		t.stripes[index].memory = &arenas[index]
 		// The sizes differ, so that the stripes are not full at the same time.
-		t.stripes[index].resize(stripeCount + index)
+		t.stripes[index].resize(stripeCount + index/growthDivisor)
 	}
+	runtime.AddCleanup(t, func(arenas *[stripeCount]offheap.Arena) {
+		for index := range arenas {
+			arenas[index].Release()
+		}
+	}, arenas)
 	return t
 }
 
@@ -47,51 +66,49 @@ func (t *entryTable) getStripe(key source.Key) *entryStripe {
 	return &t.stripes[hashKey(key)>>(64-stripeBits)]
 }
 
-// findIndex returns the index of key, or else the unused one at which it belongs.
-func (s *entryStripe) findIndex(key source.Key) int {
-	index, _ := bits.Mul64(hashKey(key)<<stripeBits, uint64(len(s.keys)))
-	for s.keys[index] != key && s.keys[index] != 0 {
+// findSlot returns the slot of key, or else the unused one at which it belongs.
+func (s *entryStripe) findSlot(key source.Key) *entrySlot {
+	index, _ := bits.Mul64(hashKey(key)<<stripeBits, uint64(len(s.slots)))
+	for s.slots[index].key != key && s.slots[index].key != 0 {
 		index++
-		if index == uint64(len(s.keys)) {
+		if index == uint64(len(s.slots)) {
 			index = 0
 		}
 	}
-	return int(index)
+	return &s.slots[index]
 }
 
 // get returns the zero entry if key is absent.
-func (t *entryTable) get(key source.Key) versionEntry {
-	s := t.getStripe(key)
-	index := s.findIndex(key)
-	if s.keys[index] == 0 {
-		return versionEntry{}
-	}
-	return s.entries[index]
+func (t *entryTable) get(key source.Key) newestEntry {
+	defer runtime.KeepAlive(t)
+	return t.getStripe(key).findSlot(key).entry
 }
 
-func (t *entryTable) put(key source.Key, entry versionEntry) {
+func (t *entryTable) put(key source.Key, entry newestEntry) {
+	defer runtime.KeepAlive(t)
 	s := t.getStripe(key)
-	index := s.findIndex(key)
-	if s.keys[index] == 0 {
-		s.keys[index] = key
+	slot := s.findSlot(key)
+	if slot.key == 0 {
 		s.count++
 		t.count++
 	}
-	s.entries[index] = entry
-	if 2*s.count > len(s.keys) {
-		s.resize(2 * len(s.keys))
+	*slot = entrySlot{key, entry}
+	if 100*s.count > maxLoadPercent*len(s.slots) {
+		s.resize(len(s.slots) + len(s.slots)/growthDivisor)
 	}
 }
 
 func (s *entryStripe) resize(size int) {
-	old := *s
-	s.keys = make([]source.Key, size)
-	s.entries = make([]versionEntry, size)
-	for oldIndex, key := range old.keys {
-		if key != 0 {
-			index := s.findIndex(key)
-			s.keys[index] = key
-			s.entries[index] = old.entries[oldIndex]
+	oldSlots, oldMemory := s.slots, *s.memory
+	defer oldMemory.Release()
+	*s.memory = offheap.Arena{}
+	var err error
+	if s.slots, err = offheap.Allocate[entrySlot](s.memory, size); err != nil {
+		panic(fmt.Sprintf("allocate %d slots of the checker's model: %v", size, err))
+	}
+	for _, slot := range oldSlots {
+		if slot.key != 0 {
+			*s.findSlot(slot.key) = slot
 		}
 	}
 }
@@ -99,9 +116,10 @@ func (s *entryStripe) resize(size int) {
 // iterateKeys yields all keys in the order of a hash of their customers, beginning with the stripe firstStripe.
 func (t *entryTable) iterateKeys(firstStripe int) iter.Seq[source.Key] {
 	return func(yield func(source.Key) bool) {
+		defer runtime.KeepAlive(t)
 		for offset := range stripeCount {
-			for _, key := range t.stripes[(firstStripe+offset)%stripeCount].keys {
-				if key != 0 && !yield(key) {
+			for _, slot := range t.stripes[(firstStripe+offset)%stripeCount].slots {
+				if slot.key != 0 && !yield(slot.key) {
 					return
 				}
 			}

@@ -14,9 +14,18 @@ type version struct {
 	stamp      source.Stamp
 }
 
+// newestEntry is the newest version of a key. It is small, because the model keeps one for every key that was written.
+type newestEntry struct {
+	version
+	// previous is the position of the version that this one has superseded, or 0.
+	previous  uint32
+	isWritten bool
+}
+
+// versionEntry is a superseded version.
 type versionEntry struct {
 	version
-	// ordinal counts the key's live versions from 1.
+	// ordinal counts the key's versions from 1, and starts again after a discarded one.
 	ordinal uint32
 	// links are positions of superseded entries, or 0.
 	links [len(linkStrides)]uint32
@@ -33,7 +42,7 @@ type versionChunk struct {
 type versionStore struct {
 	// newestByIndex replaces newest for documents, whose indexes are dense.
 	newest        *entryTable
-	newestByIndex []versionEntry
+	newestByIndex []newestEntry
 	chunks        []versionChunk
 	// discardedCount is the number of entries before chunks[0]. Positions start at 1.
 	discardedCount uint32
@@ -42,38 +51,44 @@ type versionStore struct {
 func newVersionStore() *versionStore { return &versionStore{newest: newEntryTable()} }
 
 func newDocumentVersionStore(idCount int) *versionStore {
-	return &versionStore{newestByIndex: make([]versionEntry, idCount)}
+	return &versionStore{newestByIndex: make([]newestEntry, idCount)}
 }
 
-func (s *versionStore) getNewest(key source.Key) (entry versionEntry, exists bool) {
+func (s *versionStore) getNewest(key source.Key) (entry newestEntry, exists bool) {
 	if int(key.Index()) < len(s.newestByIndex) {
 		entry = s.newestByIndex[key.Index()]
 	} else {
 		entry = s.newest.get(key)
 	}
-	return entry, entry.ordinal > 0
+	return entry, entry.isWritten
 }
 
 // add records a version. Generations of one key must not decrease.
 func (s *versionStore) add(key source.Key, added version) {
 	entry, exists := s.getNewest(key)
 	if exists && entry.generation < added.generation {
-		position := s.appendSuperseded(entry, added.generation)
-		for i, stride := range linkStrides {
-			if entry.ordinal%stride == 0 {
-				entry.links[i] = position
-			}
-		}
+		entry.previous = s.appendSuperseded(s.linkEntry(entry), added.generation)
 	}
-	if !exists || entry.generation < added.generation {
-		entry.ordinal++
-	}
-	entry.version = added
+	entry.version, entry.isWritten = added, true
 	if s.newest == nil {
 		s.newestByIndex[key.Index()] = entry
 	} else {
 		s.newest.put(key, entry)
 	}
+}
+
+// linkEntry returns newest with the links to the versions before it.
+func (s *versionStore) linkEntry(newest newestEntry) versionEntry {
+	entry := versionEntry{version: newest.version, ordinal: 1}
+	if previous := s.getSuperseded(newest.previous); previous != nil {
+		entry.ordinal, entry.links = previous.ordinal+1, previous.links
+		for i, stride := range linkStrides {
+			if previous.ordinal%stride == 0 {
+				entry.links[i] = newest.previous
+			}
+		}
+	}
+	return entry
 }
 
 func (s *versionStore) appendSuperseded(entry versionEntry, generation uint64) (position uint32) {
@@ -97,10 +112,10 @@ func (s *versionStore) getSuperseded(position uint32) *versionEntry {
 // find returns the version that is visible at generation, which must not be below the last floor.
 func (s *versionStore) find(key source.Key, generation uint64) (found version, exists bool) {
 	newest, exists := s.getNewest(key)
-	if !exists {
-		return version{}, false
+	if newest.generation <= generation {
+		return newest.version, exists
 	}
-	entry := &newest
+	entry := s.getSuperseded(newest.previous)
 	for entry != nil && entry.generation > generation {
 		// The longest link that does not pass the version is taken, and else the shortest.
 		links := entry.links

@@ -1,12 +1,3 @@
-// Package faults interprets fault schedules beside the load of a benchmark step.
-//
-// A schedule is a list of scenarios, and a scenario a list of actions. Invariants:
-//   - Every round of scenarios starts on a healthy cluster and ends with a recovery, which fails unless
-//     every node catches up, a new generation is published, and a lease from before the round still holds.
-//   - Scenarios overlap only if they lock different resources. A Raft group thus loses at most one disk
-//     between two recoveries, which keeps every run inside the fault model.
-//   - A scenario runs no step or all of them, unless its round fails. Otherwise its faults could block the scenarios beside it.
-//   - No verdict depends on speed: a condition gets livenessTimeout, and times are only reported.
 package faults
 
 import (
@@ -30,7 +21,7 @@ var embeddedFiles embed.FS
 // splitGroupCount is the least number of groups of graph hosts with NeedsSplitGraph.
 const splitGroupCount = 4
 
-// Schedule is the content of a schedule file. docs/fault-schedules.md describes every key.
+// Schedule is the content of a schedule file. The package comment describes its steps.
 type Schedule struct {
 	// Duration is the length of the run for which the file's times are written. Another length scales them.
 	Duration time.Duration `yaml:"duration"`

@@ -42,15 +42,19 @@ const (
 	InterfaceHTTP   = "http"
 )
 
-// Profile is the content of a profile file. docs/benchmarks.md describes every key.
+// Profile is the content of a profile file. Every feature is a float32. A customer has 1.5 contracts and a
+// contract 1.2 devices on average. Events are 80% features, 18% graph and 2% documents. Two synthetic vectors of one
+// topic have a cosine of about 0.6, and 2% are duplicates, which produces ties.
 type Profile struct {
 	Name string `yaml:"-"`
 	// Extends names the embedded profile that supplies the keys which the file lacks.
 	Extends string `yaml:"extends"`
 
-	CustomerCount           int `yaml:"customer_count"`
-	FeatureGroupCount       int `yaml:"feature_group_count"`
-	FeaturesPerGroup        int `yaml:"features_per_group"`
+	CustomerCount     int `yaml:"customer_count"`
+	FeatureGroupCount int `yaml:"feature_group_count"`
+	FeaturesPerGroup  int `yaml:"features_per_group"`
+	// LargeAccountCount customers, at the multiples of LargeAccountRankStep in the order of popularity, have 0.5 to
+	// 1.5 times LargeAccountDeviceCount devices.
 	LargeAccountCount       int `yaml:"large_account_count"`
 	LargeAccountRankStep    int `yaml:"large_account_rank_step"`
 	LargeAccountDeviceCount int `yaml:"large_account_device_count"`
@@ -71,24 +75,35 @@ type Profile struct {
 	// Recall, unless 0, is declared in the schema, which makes the searches approximate.
 	Recall float64 `yaml:"recall"`
 	// VectorSet is the path prefix of a real set, which Load reads into Vectors. The set determines Dimension and
-	// bounds DocumentCount. It is nil for synthetic topics.
+	// bounds DocumentCount. It is nil for synthetic topics. The files are PREFIX-base.fvecs and PREFIX-query.fvecs.
+	// Queries and rewritten documents get 5% of noise, so that none repeats.
 	VectorSet *string    `yaml:"vector_set"`
 	Vectors   *VectorSet `yaml:"-"`
 
-	ReadsPerSecond       []float64     `yaml:"reads_per_second"`
-	EventsPerSecond      float64       `yaml:"events_per_second"`
-	EventsPerRead        float64       `yaml:"events_per_read"`
-	ReadSkew             float64       `yaml:"read_skew"`
-	WriteSkew            float64       `yaml:"write_skew"`
-	MinTransactionEvents int           `yaml:"min_transaction_events"`
-	MaxTransactionEvents int           `yaml:"max_transaction_events"`
-	StreamCount          int           `yaml:"stream_count"`
-	ClientCount          int           `yaml:"client_count"`
-	Interface            string        `yaml:"interface"`
-	SendInterval         time.Duration `yaml:"send_interval"`
-	WarmUp               time.Duration `yaml:"warm_up"`
-	ReadMix              ReadMix       `yaml:"read_mix"`
+	// ReadsPerSecond has the rates, which are measured in turn. The event rate is EventsPerSecond plus EventsPerRead
+	// for each read.
+	ReadsPerSecond  []float64 `yaml:"reads_per_second"`
+	EventsPerSecond float64   `yaml:"events_per_second"`
+	EventsPerRead   float64   `yaml:"events_per_read"`
+	// ReadSkew and WriteSkew are the Zipf exponents of customers; 0 is uniform. Written documents are always uniform.
+	ReadSkew             float64 `yaml:"read_skew"`
+	WriteSkew            float64 `yaml:"write_skew"`
+	MinTransactionEvents int     `yaml:"min_transaction_events"`
+	MaxTransactionEvents int     `yaml:"max_transaction_events"`
+	// StreamCount is the number of each worker's producers, and ClientCount that of its reading clients at each site.
+	StreamCount int `yaml:"stream_count"`
+	ClientCount int `yaml:"client_count"`
+	// Interface is stream (the Go client), unary (one gRPC call for each read) or http (one JSON request for each
+	// read). The last two go to a random gateway and are not retried.
+	Interface string `yaml:"interface"`
+	// SendInterval is the shortest sleep between reads, at least 80 µs. Reads that are due meanwhile share a message,
+	// and their delay counts as latency.
+	SendInterval time.Duration `yaml:"send_interval"`
+	// WarmUp is the unmeasured time before each rate.
+	WarmUp  time.Duration `yaml:"warm_up"`
+	ReadMix ReadMix       `yaml:"read_mix"`
 
+	// Shape has the node and shard counts of a local cluster.
 	Shape cluster.Shape `yaml:"shape"`
 	// ClusterSettings has keys of the cluster file, which replace the defaults of a local cluster.
 	ClusterSettings map[string]any `yaml:"cluster_settings"`

@@ -104,3 +104,24 @@ func TestCarrierClusterFileHasTheShardsOfItsProfile(t *testing.T) {
 	require.Equal(t, []int{p.Shape.FeatureShardCount, p.Shape.GraphShardCount, p.Shape.DocumentShardCount},
 		[]int{stores.Feature.ShardCount, stores.Graph.ShardCount, stores.Document.ShardCount})
 }
+
+func TestSitesClusterFileHasEveryShardAtEverySite(t *testing.T) {
+	config, err := cluster.Load("../../../deploy/benchmark/sites.yaml")
+	require.NoError(t, err)
+	require.True(t, config.InitialLoad)
+	require.Empty(t, config.EmulatedLinks)
+	require.Len(t, config.ListSites(), 3)
+	for _, site := range config.ListSites() {
+		for _, kind := range cluster.StoreKinds {
+			heldShards := map[int]bool{}
+			for _, host := range config.GetStore(kind).Replicas {
+				for _, shard := range host.Shards {
+					if host.Site == site {
+						heldShards[shard] = true
+					}
+				}
+			}
+			require.Len(t, heldShards, config.GetStore(kind).ShardCount, "%s at %s", kind, site)
+		}
+	}
+}

@@ -4,8 +4,8 @@ import "time"
 
 // Interval holds the operations that were scheduled in one span of time.
 type Interval struct {
-	// Reads and Visibility count a failed operation as Infinite.
-	Reads, Visibility Histogram
+	// Reads, Appends and Visibility count a failed operation as Infinite.
+	Reads, Appends, Visibility Histogram
 	// LocalReads has the leased and max_staleness reads of each site, in a cluster with several.
 	LocalReads []Histogram
 	// ScheduleLag is how late the generator sent each read. It is part of the read's latency.
@@ -32,6 +32,7 @@ func (i *Interval) Merge(other *Interval) {
 	for site := range other.LocalReads {
 		i.GetLocalReads(site).Merge(&other.LocalReads[site])
 	}
+	i.Appends.Merge(&other.Appends)
 	i.Visibility.Merge(&other.Visibility)
 	i.ScheduleLag.Merge(&other.ScheduleLag)
 	i.EventCount += other.EventCount

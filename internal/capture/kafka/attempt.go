@@ -51,7 +51,7 @@ type attempt struct {
 	transactions *transactionSequencer
 	// positions are those of transactions after the last whole unit.
 	positions sourcePositions
-	// sweeper is set while the open unit has a snapshot.
+	// sweeper is set while the open unit replaces all items.
 	sweeper *capture.Sweeper
 	batch   batch
 	// isStopReported is true once the attempt has logged a stop that a newer snapshot can end.
@@ -67,11 +67,12 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	defer a.releaseMemory()
 	converters, err := a.createConverters(ctx)
 	if err != nil {
 		return err
 	}
-	if err := a.createSequencer(ctx, converters[0].mapper); err != nil {
+	if err := a.createSequencer(ctx, converters[0].mapper, first); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -79,13 +80,14 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	ordered := make(chan *chunk, maxQueuedChunkCount)
 	barriers := make(chan *barrier)
 	gaps := make(chan gap)
+	scans := make(chan logScan)
 	a.barrierRequests = make(chan struct{}, 1)
 	a.gapCandidates = make(chan []gap, 1)
 	source := &fetcher{client: a.client, topicNames: lister.names, unconverted: unconverted, ordered: ordered}
 	for _, t := range a.topics {
 		source.hasRecords = append(source.hasRecords, t.hasEvents)
 	}
-	a.startPartitions(first)
+	a.startPartitions()
 	group.Go(func() error {
 		defer close(unconverted)
 		return source.run(ctx)
@@ -104,8 +106,24 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	}
 	group.Go(func() error { return a.watchTopics(ctx, lister, barriers) })
 	group.Go(func() error { return a.probeGaps(ctx, a.gapCandidates, gaps) })
-	group.Go(func() error { return a.applyChanges(ctx, ordered, barriers, gaps) })
+	if a.transactions != nil {
+		scan := a.transactions.scan
+		group.Go(func() error { return a.scanLog(ctx, scan, scans) })
+	}
+	group.Go(func() error { return a.applyChanges(ctx, ordered, barriers, gaps, scans) })
 	return group.Wait()
+}
+
+// releaseMemory frees what is outside the Go heap.
+func (a *attempt) releaseMemory() {
+	if a.transactions != nil {
+		a.transactions.releaseSnapshot()
+	}
+	for _, t := range a.topics {
+		if t.order != nil {
+			t.order.release()
+		}
+	}
 }
 
 // openStream checks the topics against the checkpoint, and only then fences a running capture. It returns the first
@@ -136,7 +154,7 @@ func (a *attempt) restoreState(ctx context.Context, encoded []byte) (*barrierLis
 	if err != nil {
 		return nil, nil, fmt.Errorf("stream %q: %w", a.Mapping.Name, err)
 	}
-	if a.topics, err = saved.restoreTopics(a.Mapping); err != nil {
+	if a.topics, err = saved.restoreTopics(a.Mapping, time.Now()); err != nil {
 		return nil, nil, err
 	}
 	a.positions = saved.Positions
@@ -174,18 +192,25 @@ func (a *attempt) createConverters(ctx context.Context) (converters []*converter
 	}
 	converters = make([]*converter, min(runtime.GOMAXPROCS(0), maxConverterCount))
 	for index := range converters {
-		if converters[index], err = newConverter(a.Mapping, a.catalog, a.registry); err != nil {
+		if converters[index], err = newConverter(a.Mapping, a.catalog, a.registry, a.skippedRanges); err != nil {
 			return nil, err
 		}
 	}
 	return converters, nil
 }
 
-func (a *attempt) createSequencer(ctx context.Context, mapper *record.Mapper) (err error) {
+func (a *attempt) createSequencer(ctx context.Context, mapper *record.Mapper, first *barrier) error {
 	tableCount := len(a.Mapping.Tables)
 	if len(a.topics) == tableCount {
-		a.sequencer = &recordSequencer{topics: a.topics}
-		return nil
+		records := &recordSequencer{topics: a.topics}
+		records.onMark = func(cause error) { a.LogInvalidValue(mapping.OutcomeMarked, cause) }
+		a.sequencer = records
+		if isNewStream := len(a.batch.writer.GetCheckpoint()) == 0; !isNewStream || !a.ReplaceExistingItems {
+			return nil
+		}
+		a.Logger.Info("reading the topics as one transaction, which replaces the existing items")
+		records.loadEnd = first
+		return a.startReplacement(ctx, mapper)
 	}
 	log := a.topics[tableCount].partitions[0]
 	a.transactions = newTransactionSequencer(a.topics[:tableCount], log, a.positions, a.newestSnapshot)
@@ -193,7 +218,12 @@ func (a *attempt) createSequencer(ctx context.Context, mapper *record.Mapper) (e
 	if a.transactions.snapshot == nil {
 		return nil
 	}
-	a.Logger.Info("reading a snapshot of the connector", "position", a.newestSnapshot)
+	a.Logger.Info("reading a snapshot of the connector", "row_counts", a.newestSnapshot.rowCounts)
+	return a.startReplacement(ctx, mapper)
+}
+
+// startReplacement makes the first unit replace all items of the mapping.
+func (a *attempt) startReplacement(ctx context.Context, mapper *record.Mapper) (err error) {
 	a.RecordCopyStart()
 	var replacement capture.Replacement
 	for _, table := range mapper.Tables {
@@ -207,7 +237,7 @@ func (a *attempt) createSequencer(ctx context.Context, mapper *record.Mapper) (e
 
 // applyChanges is the main goroutine.
 func (a *attempt) applyChanges(
-	ctx context.Context, chunks <-chan *chunk, barriers <-chan *barrier, gaps <-chan gap,
+	ctx context.Context, chunks <-chan *chunk, barriers <-chan *barrier, gaps <-chan gap, scans <-chan logScan,
 ) error {
 	for {
 		var err error
@@ -217,7 +247,9 @@ func (a *attempt) applyChanges(
 		case b := <-barriers:
 			err = a.queueBarrier(b)
 		case found := <-gaps:
-			queueGap(found)
+			err = a.queueGap(found)
+		case scan := <-scans:
+			a.transactions.scan = scan
 		case <-ctx.Done():
 			return ctx.Err()
 		}
@@ -245,24 +277,34 @@ func (a *attempt) queueChunk(ctx context.Context, fetched *chunk) error {
 		return err
 	}
 	p := t.partitions[fetched.partitionIndex]
-	if a.transactions != nil {
-		a.transactions.observeChanges(fetched.changes)
+	if offset := p.findGap(fetched.changes); offset >= 0 {
+		if err := a.acceptGap(p, offset); err != nil {
+			return err
+		}
 	}
-	p.push(fetched.changes)
+	if err := checkCompactedIDs(t, fetched.idOutsideKey); err != nil {
+		return err
+	}
+	if err := queueChanges(p, fetched.changes); err != nil {
+		return err
+	}
 	if fetched.topicIndex == len(a.Mapping.Tables) && p.fetchedOffset > p.endOffset {
 		wait.Notify(a.barrierRequests)
 	}
 	return nil
 }
 
+func queueChanges(p *partition, changes []change) error {
+	changes, err := p.replayChanges(changes)
+	p.push(changes)
+	return err
+}
+
 func (a *attempt) queueBarrier(b *barrier) error {
 	if err := a.applyBarrier(b); err != nil {
 		return err
 	}
-	a.startPartitions(b)
-	if a.transactions != nil {
-		a.transactions.observeBarrier(b)
-	}
+	a.startPartitions()
 	if b.marker == 0 {
 		return nil
 	}
@@ -286,7 +328,7 @@ func (a *attempt) queueBarrier(b *barrier) error {
 // runSequencer performs steps until the sequencer waits.
 func (a *attempt) runSequencer(ctx context.Context) (err error) {
 	for err == nil {
-		switch next := a.sequencer.getNextStep(a.barrierTime); next.kind {
+		switch next := a.sequencer.getNextStep(); next.kind {
 		case waitStep:
 			a.proveMarkers()
 			return nil
@@ -297,7 +339,7 @@ func (a *attempt) runSequencer(ctx context.Context) (err error) {
 		case commitStep:
 			err = a.commitUnit(ctx)
 		case restartStep:
-			a.newestSnapshot = a.transactions.newestSnapshot
+			a.newestSnapshot = new(a.transactions.scan.newest)
 			return errNewerSnapshot
 		case stopStep:
 			return a.handleStop(next.err)
@@ -308,7 +350,11 @@ func (a *attempt) runSequencer(ctx context.Context) (err error) {
 
 // handleStop returns nil if the attempt goes on, to wait for a newer snapshot.
 func (a *attempt) handleStop(cause error) error {
-	if a.transactions == nil || !a.HasProgressed() {
+	if a.transactions == nil {
+		// Another attempt would read the unsettled records again, only to reach the same one.
+		return &permanentError{cause}
+	}
+	if !a.HasProgressed() {
 		return cause
 	}
 	if !a.isStopReported {
@@ -320,16 +366,13 @@ func (a *attempt) handleStop(cause error) error {
 }
 
 func (a *attempt) applyChange(ctx context.Context, applied *change) error {
-	switch {
-	case a.sweeper != nil:
+	if a.sweeper != nil {
 		// A delete gives a key that no item has.
 		keys := make([]mapping.Key, len(applied.events))
 		for index, put := range applied.events {
 			keys[index] = mapping.GetPutKey(put)
 		}
 		a.sweeper.KeepKeys(keys)
-	case applied.kind == snapshotKind && a.transactions.lateRecordCount == 1:
-		a.Logger.Error("records of the snapshot have arrived after it was published; earlier generations lack their rows")
 	}
 	return a.batch.addEvents(ctx, applied.events, applied.eventBytes)
 }
@@ -358,7 +401,14 @@ func (a *attempt) commitUnit(ctx context.Context) error {
 // proveMarkers needs a sequencer whose isProven considers only whole units.
 func (a *attempt) proveMarkers() {
 	for len(a.pendingMarkers) > 0 && a.sequencer.isProven(a.pendingMarkers[0]) {
-		a.provenMarker = a.pendingMarkers[0].marker
+		proven := a.pendingMarkers[0]
+		a.provenMarker = proven.marker
+		for index, retention := range proven.retentions {
+			t := a.topics[index]
+			t.settleOffsets(proven.topics[index].earlierOffsets)
+			t.tombstones = tombstoneGuard{ReadTime: proven.configurationTime.UnixMilli(), Retention: retention}
+			t.tombstones.observeRetention(a.pendingMarkers[len(a.pendingMarkers)-1].retentions[index])
+		}
 		a.pendingMarkers = slices.Delete(a.pendingMarkers, 0, 1)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kerr"
@@ -27,11 +28,10 @@ type barrier struct {
 	marker uint64
 	// topics has an element for each topic of the attempt.
 	topics []listedTopic
-	// followsFailure is true if the previous listing has failed.
-	followsFailure bool
-	// degradedTopic names a topic with a partition whose in-sync replicas are no majority, or is empty. Such a partition
-	// can be listed while min.insync.replicas refuses all writes.
-	degradedTopic string
+	// retentions has an element for each topic if the records are independent. They were read after configurationTime,
+	// which is the time of this barrier or of an earlier one.
+	retentions        []tombstoneRetention
+	configurationTime time.Time
 }
 
 // listedTopic has no offsets if the topic does not exist.
@@ -42,6 +42,9 @@ type listedTopic struct {
 	endOffsets []int64
 	// startOffsets is nil unless the topic has more partitions than in the previous barrier.
 	startOffsets []int64
+	// earlierOffsets are the high watermarks of some partitions from before the listing of any endOffsets, or of the
+	// partitions, began. So a record below them is older than one that is not below endOffsets, in any partition.
+	earlierOffsets []int64
 }
 
 // barrierLister lists barriers for one goroutine.
@@ -51,13 +54,14 @@ type barrierLister struct {
 	names      []string
 	tableCount int
 	previous   *barrier
-	hasFailed  bool
 }
 
 func (l *barrierLister) listBarrier(ctx context.Context, marker uint64) (*barrier, error) {
 	b := &barrier{time: time.Now(), marker: marker, topics: make([]listedTopic, len(l.names))}
-	b.followsFailure = l.hasFailed
-	l.hasFailed = true
+	isIndependent := l.tableCount == len(l.names)
+	if isIndependent && l.previous != nil {
+		l.listEarlierOffsets(ctx, b)
+	}
 	partitionCounts, err := l.describeTopics(ctx, b)
 	if err != nil {
 		return nil, err
@@ -86,12 +90,36 @@ func (l *barrierLister) listBarrier(ctx context.Context, marker uint64) (*barrie
 	if err := l.listOffsets(ctx, tableCounts, endTimestamp, setEnds); err != nil {
 		return nil, err
 	}
+	hasGrown := slices.Max(grownCounts) > 0
+	switch {
+	case !isIndependent:
+	case l.previous != nil && !hasGrown && b.time.Sub(l.previous.configurationTime) < configurationInterval:
+		b.retentions, b.configurationTime = l.previous.retentions, l.previous.configurationTime
+	default:
+		b.configurationTime = b.time
+		if b.retentions, err = l.describeRetentions(ctx); err != nil {
+			return nil, err
+		}
+	}
 	l.previous = b
-	l.hasFailed = false
 	return b, nil
 }
 
-// describeTopics sets the ids and the degraded topic of b, and returns the number of partitions of each topic. It
+// listEarlierOffsets sets none after a failure. The rest of the listing names the cause, such as a deleted topic.
+func (l *barrierLister) listEarlierOffsets(ctx context.Context, b *barrier) {
+	counts := make([]int, len(l.names))
+	for index, listed := range l.previous.topics {
+		counts[index] = len(listed.endOffsets)
+	}
+	listed := make([][]int64, len(l.names))
+	if l.listOffsets(ctx, counts, endTimestamp, func(index int, offsets []int64) { listed[index] = offsets }) == nil {
+		for index, offsets := range listed {
+			b.topics[index].earlierOffsets = offsets
+		}
+	}
+}
+
+// describeTopics sets the ids of b, and returns the number of partitions of each topic. It
 // bypasses the client's cache.
 func (l *barrierLister) describeTopics(ctx context.Context, b *barrier) ([]int, error) {
 	request := kmsg.NewPtrMetadataRequest()
@@ -116,12 +144,6 @@ func (l *barrierLister) describeTopics(ctx context.Context, b *barrier) ([]int, 
 		}
 		b.topics[index].id = described.TopicID
 		counts[index] = len(described.Partitions)
-		for _, part := range described.Partitions {
-			// A service with Kafka's protocol and its own storage may list no replicas.
-			if hasMajority := 2*len(part.ISR) > len(part.Replicas); !hasMajority && len(part.Replicas) > 0 {
-				b.degradedTopic = name
-			}
-		}
 	}
 	return counts, nil
 }

@@ -19,6 +19,9 @@ const (
 	unsupportedKind
 	beginKind
 	endKind
+	// startKind is the notification that a snapshot has started, and notificationKind any other about a snapshot.
+	startKind
+	notificationKind
 )
 
 // position is where the reading of a partition continues.
@@ -33,13 +36,12 @@ type change struct {
 	// next is the position after the record.
 	next        position
 	recordBytes int
-	// isData is false for the marker of a Kafka transaction, and for a gap.
-	isData bool
-	// followsCompaction is true if compaction has removed the record at the previous offset.
-	followsCompaction bool
-	kind              changeKind
-	events            []*genpinv1.Event
-	eventBytes        int
+	kind        changeKind
+	events      []*genpinv1.Event
+	eventBytes  int
+	// writeKeys has a nonzero hash for each event of an independent record, or is nil. Two events whose order matters
+	// have the same.
+	writeKeys []uint64
 	// err stops capture if the change is applied.
 	err error
 
@@ -51,13 +53,12 @@ type change struct {
 	previousCommit uint64
 	// number counts a transaction's changes to one table from 1.
 	number int64
-	// hasSuccessor is true if a snapshot has another record of the table after this one, and isLast if it has none.
-	// Both are false for the first record of a snapshot.
-	hasSuccessor, isLast bool
+	// valueDigest identifies the bytes of a snapshot's record.
+	valueDigest [2]uint64
 	// changeCounts has, in an END, the number of changes to each table of the mapping.
 	changeCounts []int64
 	// commitTime is that of an END or a change, by the source's clock.
 	commitTime time.Time
-	// readTime is when the connector had read the row of a snapshot's record, by its own clock.
-	readTime time.Time
+	// readTime is when the connector made a record that belongs to no transaction, in Unix milliseconds of its own clock.
+	readTime int64
 }

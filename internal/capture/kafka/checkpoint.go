@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
@@ -15,7 +16,8 @@ import (
 const checkpointPrefix = "kafka1 "
 
 // startOverRemedy ends the messages of the stops that only a new stream ends.
-const startOverRemedy = `; to read the topics again from their start, run "genpin stream delete" and restart capture`
+const startOverRemedy = `; to read the topics again from their start, run "genpin stream delete" and restart capture, ` +
+	"with --replace-existing-items to delete the items that no record gives"
 
 // checkpoint is what each transaction of the stream saves.
 type checkpoint struct {
@@ -30,6 +32,9 @@ type savedTopic struct {
 	// Offsets and LeaderEpochs have the position of each partition.
 	Offsets      []int64 `json:"offsets"`
 	LeaderEpochs []int32 `json:"epochs"`
+	// SettledOffsets has an element for each partition, or none if all are those of Offsets.
+	SettledOffsets []int64        `json:"settled,omitzero"`
+	Tombstones     tombstoneGuard `json:"tombstones,omitzero"`
 }
 
 func decodeCheckpoint(encoded []byte) (decoded checkpoint, err error) {
@@ -47,10 +52,13 @@ func decodeCheckpoint(encoded []byte) (decoded checkpoint, err error) {
 func encodeCheckpoint(topics []*topic, positions sourcePositions) []byte {
 	current := checkpoint{Topics: make(map[string]savedTopic, len(topics)), Positions: positions}
 	for _, t := range topics {
-		saved := savedTopic{ID: t.id, Definition: t.definition, HasEvents: t.hasEvents}
+		saved := savedTopic{ID: t.id, Definition: t.definition, HasEvents: t.hasEvents, Tombstones: t.tombstones}
 		for _, p := range t.partitions {
 			saved.Offsets = append(saved.Offsets, p.committed.offset)
 			saved.LeaderEpochs = append(saved.LeaderEpochs, p.committed.leaderEpoch)
+			if t.order != nil {
+				saved.SettledOffsets = append(saved.SettledOffsets, p.settledOffset)
+			}
 		}
 		current.Topics[t.name] = saved
 	}
@@ -59,13 +67,18 @@ func encodeCheckpoint(topics []*topic, positions sourcePositions) []byte {
 }
 
 // restoreTopics returns the topic of each table of file, and then the transaction topic, with their saved partitions.
-func (c checkpoint) restoreTopics(file *mapping.File) ([]*topic, error) {
+func (c checkpoint) restoreTopics(file *mapping.File, now time.Time) ([]*topic, error) {
 	var topics []*topic
 	transactionTopic := file.GetTransactionTopic()
 	for _, table := range file.Tables {
 		definition := fmt.Sprintf("%s\n%t %t %q %q", table.FormatDefinition(), file.Format == mapping.FormatAvro,
 			file.Debezium != nil, transactionTopic, table.KeyColumns)
-		topics = append(topics, &topic{name: file.GetTopic(table), definition: xxhash.Sum64String(definition)})
+		t := &topic{name: file.GetTopic(table), definition: xxhash.Sum64String(definition)}
+		if transactionTopic == "" {
+			t.table = table
+			t.order = newOrderTracker()
+		}
+		topics = append(topics, t)
 	}
 	if transactionTopic != "" {
 		topics = append(topics, &topic{name: transactionTopic})
@@ -79,13 +92,21 @@ func (c checkpoint) restoreTopics(file *mapping.File) ([]*topic, error) {
 		case !isSaved && transactionTopic != "" && len(c.Topics) > 0:
 			return nil, fmt.Errorf("topic %s is new in the mapping, and was not part of the saved transactions%s",
 				t.name, startOverRemedy)
-		case len(saved.Offsets) != len(saved.LeaderEpochs):
+		case len(saved.Offsets) != len(saved.LeaderEpochs) || len(saved.SettledOffsets) > len(saved.Offsets):
 			return nil, fmt.Errorf("the checkpoint of topic %s is damaged%s", t.name, startOverRemedy)
 		}
 		t.id = saved.ID
 		t.hasEvents = saved.HasEvents
 		for index, offset := range saved.Offsets {
 			t.addPartition(position{offset: offset, leaderEpoch: saved.LeaderEpochs[index]})
+		}
+		for index, offset := range saved.SettledOffsets {
+			t.partitions[index].settledOffset = offset
+		}
+		t.tombstones = saved.Tombstones
+		if t.order != nil && !t.hasEvents {
+			// A tombstone's retention starts when compaction removes the records that it deletes.
+			t.tombstones = tombstoneGuard{ReadTime: now.UnixMilli()}
 		}
 	}
 	return topics, nil
@@ -94,5 +115,6 @@ func (c checkpoint) restoreTopics(file *mapping.File) ([]*topic, error) {
 func (t *topic) addPartition(start position) {
 	added := &partition{topic: t, index: int32(len(t.partitions)), consumed: start, committed: start}
 	added.fetchedOffset = start.offset
+	added.settledOffset = start.offset
 	t.partitions = append(t.partitions, added)
 }

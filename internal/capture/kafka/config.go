@@ -45,6 +45,8 @@ type Config struct {
 	Mechanism, User, Password string
 	// RegistryURL may have a user and a password.
 	RegistryURL string
+	// SkippedRanges has TOPIC:PARTITION:OFFSET for each partition whose bad records up to that offset do not stop capture.
+	SkippedRanges []string
 }
 
 func (c Config) listClientOptions() ([]kgo.Opt, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -19,6 +20,7 @@ type converter struct {
 	mapper *record.Mapper
 	// isTransactional is true if changes are grouped by Debezium's transaction metadata.
 	isTransactional bool
+	skippedRanges   skippedRanges
 
 	values, keys record.Decoder
 	// envelope and the rows are reused for each record.
@@ -26,19 +28,26 @@ type converter struct {
 	oldRow, newRow []mapping.Value
 	// events has those of the current chunk. Its changes refer to parts of it.
 	events []*genpinv1.Event
+	// writeKeys is shared in the same way.
+	writeKeys []uint64
 }
 
 // refusalError says that a record shows a source which the mapping cannot reflect. Unlike a record.InvalidError, it
 // stops capture.
 type refusalError struct{ error }
 
+// errNoItem concerns a valid row for which the mapping gives nothing.
+var errNoItem = record.NewInvalidError("the record gives no item")
+
 func newRefusal(format string, arguments ...any) error {
 	return &refusalError{fmt.Errorf(format, arguments...)}
 }
 
-func newConverter(file *mapping.File, catalog *record.Catalog, registry *record.Registry) (*converter, error) {
+func newConverter(
+	file *mapping.File, catalog *record.Catalog, registry *record.Registry, skipped skippedRanges,
+) (*converter, error) {
 	mapper, err := catalog.NewMapper()
-	c := &converter{file: file, mapper: mapper, isTransactional: file.GetTransactionTopic() != ""}
+	c := &converter{file: file, mapper: mapper, isTransactional: file.GetTransactionTopic() != "", skippedRanges: skipped}
 	c.values.Registry = registry
 	c.keys.Registry = registry
 	return c, err
@@ -48,12 +57,12 @@ func newConverter(file *mapping.File, catalog *record.Catalog, registry *record.
 func (c *converter) convertChunk(ctx context.Context, fetched *chunk) error {
 	fetched.changes = make([]change, len(fetched.records))
 	c.events = make([]*genpinv1.Event, 0, len(fetched.records))
+	c.writeKeys = make([]uint64, 0, len(fetched.records))
 	for index, source := range fetched.records {
 		converted := &fetched.changes[index]
 		converted.next = position{offset: source.Offset + 1, leaderEpoch: source.LeaderEpoch}
 		converted.recordBytes = changeOverheadBytes + len(source.Key) + len(source.Value)
-		converted.isData = !source.Attrs.IsControl()
-		if !converted.isData {
+		if source.Attrs.IsControl() {
 			continue
 		}
 		eventCount := len(c.events)
@@ -64,8 +73,48 @@ func (c *converter) convertChunk(ctx context.Context, fetched *chunk) error {
 		for _, event := range converted.events {
 			converted.eventBytes += event.SizeVT()
 		}
+		if !c.isTransactional {
+			converted.writeKeys = c.computeWriteKeys(c.file.Tables[fetched.topicIndex], source, converted.events)
+		}
+	}
+	hasKey := func(source *kgo.Record) bool { return len(source.Key) > 0 && !source.Attrs.IsControl() }
+	if index := slices.IndexFunc(fetched.records, hasKey); index >= 0 && c.file.Debezium != nil && !c.isTransactional {
+		_, name, err := c.findIDOutsideKey(ctx, c.mapper.Tables[fetched.topicIndex], fetched.records[index])
+		fetched.idOutsideKey = name
+		return err
 	}
 	return nil
+}
+
+// digestSeeds are those of the hashes that one process compares.
+var digestSeeds = [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}
+
+// computeWriteKeys hashes the item of each event with the row of source. Many records of a mapping without "key" may
+// give the same item, such as a node at the end of edges, so only those with the same key in Kafka have an order.
+func (c *converter) computeWriteKeys(table *mapping.Table, source *kgo.Record, events []*genpinv1.Event) []uint64 {
+	start := len(c.writeKeys)
+	for _, event := range events {
+		c.writeKeys = append(c.writeKeys, maphash.Comparable(digestSeeds[0], mapping.GetEventKey(event)))
+	}
+	keys := c.writeKeys[start:]
+	var rowDigest uint64
+	switch {
+	case c.file.Debezium != nil:
+		// Each item belongs to one row at a time.
+	case len(table.KeyColumns) > 0:
+		// The key's bytes can differ for the same row, as after a change of its schema.
+		for _, key := range keys {
+			rowDigest += key
+		}
+	case len(source.Key) > 0:
+		rowDigest = maphash.Bytes(digestSeeds[0], source.Key)
+	default:
+		return nil
+	}
+	for index, key := range keys {
+		keys[index] = maphash.Comparable(digestSeeds[1], [2]uint64{rowDigest, key}) | 1
+	}
+	return keys
 }
 
 func (c *converter) convertRecord(ctx context.Context, fetched *chunk, source *kgo.Record, converted *change) error {
@@ -104,10 +153,31 @@ func (c *converter) convertRecord(ctx context.Context, fetched *chunk, source *k
 			return keyErr
 		}
 	}
-	if events, stopErr := table.Binding.AppendMarks(c.events, keyRow, origin, err); stopErr == nil {
-		c.events = events
-	} else {
-		converted.err = stopErr
+	// A record that no transaction or snapshot counts cannot hide a change, which is awaited instead.
+	isHarmless := c.isTransactional && converted.kind == independentKind || errors.Is(err, errNoItem)
+	converted.err = c.appendMarks(table, source, keyRow, err, isHarmless)
+	return nil
+}
+
+// appendMarks applies on_invalid to a record. Unless isHarmless, it also returns an error if keyRow, which may be nil,
+// does not name each of the record's items, because no mark would then keep a read from their previous values.
+func (c *converter) appendMarks(
+	table *record.Table, source *kgo.Record, keyRow []mapping.Value, cause error, isHarmless bool,
+) error {
+	origin := describeRecord(source.Topic, source.Partition, source.Offset)
+	binding := table.Binding
+	if !isHarmless && !c.skippedRanges.contains(source) && !binding.NamesEachItem(keyRow) {
+		return fmt.Errorf("%s: %w; capture cannot tell which items it changes; restart with --skip-bad-records %s:%d:%d "+
+			"to leave them at their previous values",
+			origin, cause, source.Topic, source.Partition, source.Offset)
+	}
+	events, err := binding.AppendMarks(c.events, keyRow, origin, cause)
+	if err != nil {
+		return err
+	}
+	c.events = events
+	if binding.OmitsInvalidValues() && !isHarmless {
+		c.events = binding.AppendDeletes(c.events, keyRow)
 	}
 	return nil
 }
@@ -200,12 +270,23 @@ func (c *converter) convertPlainRecord(
 	if err := table.CompleteRow(c.newRow); err != nil {
 		return err
 	}
+	if len(table.Binding.Table.KeyColumns) > 0 && table.Binding.HasUnusableID(c.newRow) {
+		// Unless the record's key has the same id, it names other items, which must not keep their values.
+		if keyRow, err := c.readKeyRow(ctx, table, source); err != nil && !isInvalid(err) {
+			return err
+		} else if !table.Binding.HasUnusableID(keyRow) {
+			return record.NewInvalidError("the fields %q give an id that cannot be saved", table.Named.IDs)
+		}
+	}
 	// The row is its own predecessor, so an item that it no longer gives is deleted.
 	eventCount := len(c.events)
-	if err := c.appendEvents(table, c.newRow, c.newRow); err != nil || len(c.events) > eventCount {
+	if err := c.appendEvents(table, c.newRow, c.newRow); err != nil {
 		return err
 	}
-	return record.NewInvalidError("the record gives no item, because each has a null among the fields %q", table.Named.IDs)
+	if len(c.events) > eventCount {
+		return nil
+	}
+	return fmt.Errorf("%w, because each has a null among the fields %q", errNoItem, table.Named.IDs)
 }
 
 func (c *converter) appendEvents(table *record.Table, oldRow, newRow []mapping.Value) error {

@@ -35,14 +35,14 @@ func newTestConverter(t testing.TB, mappingText string) *converter {
 	reporter := record.Reporter{OnInvalid: func(string, error) {}, OnMissingColumns: func(*mapping.Table, []string) {}}
 	catalog, err := record.NewCatalog(t.Context(), file, &schemaHolder{&genpinv1.Schema{}}, reporter)
 	require.NoError(t, err)
-	c, err := newConverter(file, catalog, nil)
+	c, err := newConverter(file, catalog, nil, nil)
 	require.NoError(t, err)
 	return c
 }
 
 // describeChange returns the kinds and keys of a record's events, and the causes of its marks, or its error.
-func describeChange(t *testing.T, c *converter, key, value string) string {
-	fetched := &chunk{records: []*kgo.Record{{Topic: "devices", Key: []byte(key), Value: []byte(value)}}}
+func describeChange(t *testing.T, c *converter, key, value string, headers ...kgo.RecordHeader) string {
+	fetched := &chunk{records: []*kgo.Record{{Topic: "devices", Key: []byte(key), Value: []byte(value), Headers: headers}}}
 	if value == "" {
 		fetched.records[0].Value = nil
 	}
@@ -74,9 +74,10 @@ func TestEnvelopesWithAndWithoutThePreviousRow(t *testing.T) {
 		{edges, "u", `null`, `{"id": 1, "owner": 3}`, `^stop: .*previous value of column "owner".*REPLICA IDENTITY FULL`},
 		{edges, "d", `{"id": 1, "owner": 2}`, `null`, "^DeleteEdge c-2$"},
 		{edges, "d", `{"id": 1, "owner": null, "model": "x"}`, `null`, "^$"},
-		{edges, "d", `{"id": 1, "owner": 0, "model": ""}`, `null`, "MarkInvalid .*: the delete has only the row's key"},
+		{edges, "d", `{"id": 1, "owner": 0, "model": ""}`, `null`, "^stop: .* the delete has only the row's key"},
+		{"replica_identity_full: true, " + edges, "d", `{"id": 1, "owner": null}`, `null`, "^$"},
 		{edges, "c", `null`, `{"id": 1, "owner": {"a": 1}}`, "^MarkInvalid .*cannot be part of an id$"},
-		{edges, "c", `null`, `{"other": 1}`, "^MarkInvalid .*none of the fields"},
+		{edges, "c", `null`, `{"other": 1}`, "^stop: .*none of the fields.*--skip-bad-records devices:0:0 "},
 		{documents, "u", `{"id": 1, "embedding": [1]}`, `{"id": 1, "embedding": null}`, "^RetractDocument$"},
 		{documents, "u", `null`, `{"id": 1, "embedding": null}`, `^MarkInvalid "d-1": .* NULL or an unchanged`},
 		{documents, "u", `null`, `{"id": 1, "embedding": [1], "note": "x"}`, "^PutDocument$"},
@@ -86,7 +87,7 @@ func TestEnvelopesWithAndWithoutThePreviousRow(t *testing.T) {
 		},
 		{documents, "c", `null`, `{"id": 1, "embedding": [1], "note": "x", "note": "y"}`, "^MarkInvalid .*twice$"},
 		{"on_invalid: stop, " + documents, "x", `null`, `null`, "^stop: .*not a change in Debezium's envelope"},
-		{"on_invalid: omit, " + documents, "x", `null`, `null`, "^$"},
+		{"on_invalid: omit, " + documents, "x", `null`, `null`, "^RetractDocument$"},
 	} {
 		c := newTestConverter(t, independentHeader+"tables: [{table: devices, "+test.items+"}]")
 		value := fmt.Sprintf(`{"op": %q, "before": %s, "after": %s, "source": {"connector": "mysql"}}`,
@@ -103,6 +104,64 @@ func TestDeleteWithOnlyDefaultsIsMarked(t *testing.T) {
 		"payload": {"op": "d", "before": {"id": 1, "owner": %d}, "source": {"connector": "postgresql"}}}`
 	require.Contains(t, describeChange(t, c, `{"id": 1}`, fmt.Sprintf(value, 7)), "the delete has only the row's key")
 	require.Equal(t, "DeleteEdge c-8", describeChange(t, c, `{"id": 1}`, fmt.Sprintf(value, 8)))
+}
+
+func TestBadRecordNeverLeavesThePreviousValue(t *testing.T) {
+	const table = `topic: devices, key: [id], nodes: [{type: device, id: "d-{id}"}]}]`
+	for _, test := range []struct{ policy, key, value, expected string }{
+		{"mark", "1", `{"id": 1`, `^MarkInvalid "d-1"`},
+		{"mark", "1", `{"id": [1]}`, `^MarkInvalid "d-1"`},
+		{"mark", "", `{"id": 1`, "^stop: "},
+		{"mark", "\x00\x01", "", "^stop: "},
+		{"mark", `{"id": [1]}`, `{"id": [1]}`, `^MarkInvalid "\\x00invalid`},
+		{"omit", "1", `{"id": 1`, "^DeleteNode$"},
+		{"omit", "", `{"id": 1`, "^stop: "},
+	} {
+		c := newTestConverter(t, "tables: [{on_invalid: "+test.policy+", "+table)
+		require.Regexp(t, test.expected, describeChange(t, c, test.key, test.value), test)
+	}
+}
+
+func TestNullThatMayBeAnUnchangedValueMarksItsItem(t *testing.T) {
+	const payload = `{"op": %q, "after": {"id": 1, "scores": null}, "source": {"connector": "postgresql"}}`
+	addSchema := func(columnType string) string {
+		return `{"schema": {"type": "struct", "fields": [{"field": "after", "type": "struct", "fields": [
+			{"field": "scores", ` + columnType + `}]}]}, "payload": ` + payload + "}"
+	}
+	const marked = `^MarkInvalid "d-1": the value is NULL or an unchanged TOAST value`
+	oldKey := kgo.RecordHeader{Key: oldKeyHeader}
+	for value, expected := range map[string]string{
+		payload: marked,
+		addSchema(`"type": "array", "items": {"type": "float"}`): marked,
+		addSchema(`"type": "array", "items": {"type": "int16"}`): marked,
+		addSchema(`"type": "struct"`):                            marked,
+		addSchema(`"type": "float"`):                             "^PutNode$",
+	} {
+		const table = `table: d, nodes: [{type: d, id: "d-{id}", properties: all}]}]`
+		c := newTestConverter(t, independentHeader+"tables: [{"+table)
+		require.Regexp(t, expected, describeChange(t, c, `{"id": 1}`, fmt.Sprintf(value, "c"), oldKey), value)
+		require.Regexp(t, expected, describeChange(t, c, `{"id": 1}`, fmt.Sprintf(value, "u")), value)
+		require.Equal(t, "PutNode", describeChange(t, c, `{"id": 1}`, fmt.Sprintf(value, "c")), value)
+		c = newTestConverter(t, independentHeader+"tables: [{replica_identity_full: true, "+table)
+		require.Equal(t, "PutNode", describeChange(t, c, `{"id": 1}`, fmt.Sprintf(value, "c"), oldKey), value)
+	}
+}
+
+func TestOnlyRecordsOfOneRowHaveTheSameWriteKeys(t *testing.T) {
+	const items = `nodes: [{type: n, id: "n-{a}"}], edges: [{type: e, source: "n-{a}", target: "n-{b}"}]}]`
+	listKeys := func(tableStart, key, value string) []uint64 {
+		fetched := &chunk{records: []*kgo.Record{{Key: []byte(key), Value: []byte(value)}}}
+		require.NoError(t, newTestConverter(t, tableStart+items).convertChunk(t.Context(), fetched))
+		return fetched.changes[0].writeKeys
+	}
+	const keyed, unkeyed = "tables: [{topic: t, key: [a, b], ", "tables: [{topic: t, "
+	const row, otherRow = `{"a": 1, "b": 2}`, `{"a": 1, "b": 3}`
+	require.Equal(t, listKeys(keyed, row, row), listKeys(keyed, `{"b": 2.0, "a": "1"}`, "{}"))
+	require.NotEqual(t, listKeys(keyed, row, row)[0], listKeys(keyed, otherRow, otherRow)[0])
+	require.Equal(t, listKeys(unkeyed, "1", row)[0], listKeys(unkeyed, "1", otherRow)[0])
+	require.NotEqual(t, listKeys(unkeyed, "1", row)[1], listKeys(unkeyed, "1", otherRow)[1])
+	require.NotEqual(t, listKeys(unkeyed, "1", row)[0], listKeys(unkeyed, "2", row)[0])
+	require.Empty(t, listKeys(unkeyed, "", row))
 }
 
 func TestPlainRecordWithoutAnItemIsMarked(t *testing.T) {
@@ -126,7 +185,7 @@ func TestSnapshotRecordHasTheTimeOfItsOwnRead(t *testing.T) {
 		"source": {"connector": "postgresql", "snapshot": "last", "lsn": 5, "ts_ms": 1000}}`
 	fetched := &chunk{records: []*kgo.Record{{Value: []byte(value)}}}
 	require.NoError(t, c.convertChunk(t.Context(), fetched))
-	require.Equal(t, int64(9000), fetched.changes[0].readTime.UnixMilli())
+	require.Equal(t, int64(9000), fetched.changes[0].readTime)
 }
 
 func TestEachFormOfThePlaceholderMarksItsItem(t *testing.T) {
@@ -141,12 +200,14 @@ func TestEachFormOfThePlaceholderMarksItsItem(t *testing.T) {
 	}
 }
 
-func TestTombstoneWithoutKeyColumnsIsMarkedForEachKindOfItem(t *testing.T) {
+func TestTombstoneWithoutKeyColumnsStopsUntilItIsSkippedForEachKindOfItem(t *testing.T) {
 	for _, items := range []string{
 		`edges: [{type: calls, source: "a-{a}", target: "b-{b}"}]`, `keys: [{name: phone, value: "{a}", entity: "b-{b}"}]`,
 		`documents: [{id: "a-{a}", owner: "b-{b}"}]`,
 	} {
 		c := newTestConverter(t, "tables: [{topic: devices, "+items+"}]")
+		require.Regexp(t, `^stop: .* the record is a tombstone`, describeChange(t, c, "1", ""))
+		c.skippedRanges = skippedRanges{{topic: "devices"}: 0}
 		require.Regexp(t, `^MarkInvalid "\\x00invalid-": the record is a tombstone`, describeChange(t, c, "1", ""))
 	}
 }

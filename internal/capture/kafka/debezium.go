@@ -3,6 +3,7 @@ package kafka
 import (
 	"bytes"
 	"context"
+	"hash/maphash"
 	"slices"
 	"strconv"
 	"time"
@@ -76,6 +77,17 @@ func (c *converter) convertBoundary(ctx context.Context, source *kgo.Record, con
 	if err != nil {
 		return err
 	}
+	if parsed, isNotification := parseNotification(object); isNotification {
+		converted.kind = notificationKind
+		if parsed.isStart {
+			converted.kind = startKind
+			converted.readTime = parsed.time
+		}
+		return nil
+	}
+	if record.FindField(object.Fields, "aggregate_type") != nil {
+		return nil
+	}
 	status := string(findText(object.Fields, "status"))
 	converted.transactionID, converted.logPosition = parseTransactionID(findText(object.Fields, "id"))
 	var collections []struct {
@@ -85,7 +97,7 @@ func (c *converter) convertBoundary(ctx context.Context, source *kgo.Record, con
 	list := record.FindField(object.Fields, "data_collections")
 	switch {
 	case status != "BEGIN" && status != "END" || list != nil && json.Unmarshal(list, &collections) != nil:
-		return record.NewInvalidError("the record is neither a BEGIN nor an END of Debezium")
+		return record.NewInvalidError("the record is no BEGIN, END or notification of Debezium")
 	case status == "BEGIN":
 		converted.kind = beginKind
 		return nil
@@ -96,8 +108,7 @@ func (c *converter) convertBoundary(ctx context.Context, source *kgo.Record, con
 	converted.commitTime = findTime(object.Fields)
 	converted.changeCounts = make([]int64, len(c.file.Tables))
 	for _, collection := range collections {
-		hasName := func(table *mapping.Table) bool { return table.String() == collection.Name }
-		if index := slices.IndexFunc(c.file.Tables, hasName); index >= 0 {
+		if index := findTable(c.file.Tables, collection.Name); index >= 0 {
 			converted.changeCounts[index] = collection.ChangeCount
 		}
 	}
@@ -122,8 +133,6 @@ func (c *converter) readOrder(table *mapping.Table, operation string, converted 
 			"database; take no such snapshots%s", snapshotRemedy)
 	case operation == "r":
 		converted.kind = snapshotKind
-		converted.hasSuccessor = marker == "true" || marker == "first_in_data_collection"
-		converted.isLast = marker == "last" || marker == "last_in_data_collection"
 		return nil
 	case len(transaction) == 0:
 		return newRefusal(`the record has no transaction metadata; set "independent_records: true" under "debezium", `+
@@ -153,11 +162,15 @@ func (c *converter) convertEnvelope(
 		return err
 	}
 	if c.isTransactional {
-		if err := c.readOrder(table.Binding.Table, operation, converted); err != nil {
-			return err
+		err := c.readOrder(table.Binding.Table, operation, converted)
+		if converted.kind != transactionKind {
+			converted.readTime = findTime(object.Fields).UnixMilli()
+			for index, seed := range digestSeeds {
+				converted.valueDigest[index] = maphash.Bytes(seed, source.Value)
+			}
 		}
-		if converted.kind == snapshotKind {
-			converted.readTime = findTime(object.Fields)
+		if err != nil {
+			return err
 		}
 	}
 	rowSchema := object.Schema.GetField("after")
@@ -168,7 +181,7 @@ func (c *converter) convertEnvelope(
 		return newRefusal("the table was truncated, and the record does not say which rows it had; use DELETE instead%s",
 			c.getRemedy())
 	case "d":
-		return c.convertDelete(ctx, table, source, before)
+		return c.convertDelete(ctx, table, source, before, converted)
 	}
 	if err := table.Prepare(ctx, after, record.Object{}); err != nil {
 		return err
@@ -188,7 +201,7 @@ func (c *converter) convertEnvelope(
 		return err
 	}
 	if operation != "r" {
-		resolveUnavailableValues(table, before, after, oldRow, c.newRow, operation == "u")
+		resolveUnavailableValues(table, before, after, oldRow, c.newRow, mayLackValues(table, source, operation, oldRow))
 	}
 	switch {
 	case operation == "u" && oldRow == nil:
@@ -237,7 +250,7 @@ func (c *converter) requireKeyIDs(ctx context.Context, table *record.Table, sour
 }
 
 func (c *converter) convertDelete(
-	ctx context.Context, table *record.Table, source *kgo.Record, before record.Object,
+	ctx context.Context, table *record.Table, source *kgo.Record, before record.Object, converted *change,
 ) error {
 	c.oldRow = table.NewRow(c.oldRow)
 	table.ReadRow(c.oldRow, before)
@@ -246,6 +259,9 @@ func (c *converter) convertDelete(
 	}
 	if err := c.appendEvents(table, c.oldRow, nil); err != nil {
 		return err
+	}
+	if table.Binding.Table.HasFullReplicaIdentity {
+		return nil
 	}
 	key, name, err := c.findIDOutsideKey(ctx, table, source)
 	if name == "" {
@@ -256,14 +272,9 @@ func (c *converter) convertDelete(
 			return nil
 		}
 	}
-	origin := describeRecord(source.Topic, source.Partition, source.Offset)
-	cause := record.NewInvalidError("the delete has only the row's key, so an item whose id uses column %q may remain; "+
-		"the table needs REPLICA IDENTITY FULL", name)
-	events, err := table.Binding.AppendMarks(c.events, nil, origin, cause)
-	if err != nil {
-		return &refusalError{err}
-	}
-	c.events = events
+	cause := record.NewInvalidError("the delete has only the row's key, so it may lack column %q, which is in an id; %s",
+		name, fullIdentityRemedy)
+	converted.err = c.appendMarks(table, source, nil, cause, false)
 	return nil
 }
 

@@ -5,16 +5,26 @@
 // An attempt runs these goroutines. The fetcher passes the records of each partition, in chunks, to converters, which
 // turn them into changes in parallel. The watcher lists the topics' end offsets again and again; each result is a
 // barrier. The main goroutine queues the changes by partition, asks a sequencer what to apply next, and appends that to
-// the stream. Sequencers are pure state machines. Capture is in no consumer group, and commits no offset to Kafka.
+// the stream. With transactions, a scanner reads ahead in the transaction topic for new snapshots. Sequencers are pure
+// state machines. Capture is in no consumer group, and commits no offset to Kafka.
 //
 // # Invariants
 //
 //   - Each transaction of the stream ends at the end of a unit, and its checkpoint has the offsets after that unit. A
 //     unit is some records of one partition, a transaction of Debezium's source, or a snapshot of that source with the
-//     transactions that it overlaps.
-//   - A partition is never read from another offset than the saved one, nor from another topic with the same name.
+//     transactions that it overlaps. A new stream that replaces the existing items reads the topics as one unit.
+//   - A partition is never continued at another offset than the saved one, nor in another topic with the same name.
 //   - A marker is reported once everything that the source had at its creation is submitted. Without transaction
 //     metadata, that is everything below a barrier that was listed after the creation.
+//
+// # Independent records
+//
+// Kafka orders two records of different partitions only if a listing lies between them. Once the records below a
+// barrier are consumed, those below its earlier offsets are settled: they are older than every unread one. An item that
+// is written while another partition has an unsettled write of it is marked. The checkpoint has the settled offsets, and
+// an attempt reads the records from there again before it applies any, so a restart changes nothing.
+//
+// A missing offset may have been a tombstone. A tombstoneGuard decides whether that can have expired unread.
 //
 // # Debezium's transactions
 //
@@ -30,11 +40,13 @@
 // The connector can save its offset between a commit and its END, which is then never written. All changes of that
 // transaction precede the next BEGIN in time, so the sequencer takes those below a barrier into the next END's unit.
 //
-// A snapshot replaces everything before it, including an earlier snapshot that was interrupted, so the sequencer skips
-// to the newest that it sees. It has no counts. It is taken to be whole once each of its tables has shown its last
-// record, and the transaction topic has advanced after snapshotQuietPeriod without a record of it, in which the
-// brokers were available. With an existing slot, the connector reads each table at its own time, and then sends the
-// transactions since the snapshot's start. So the unit ends only at a commit that follows the last of those reads.
+// The connector also writes its notifications to the transaction topic, so no END can pass the start of a snapshot.
+// They give the snapshot's manifest: the number of rows of each table, and the times between which they were read. Its
+// records are those with such a time, and with a position between the ENDs before and after it. The snapshot is whole
+// once each table has shown that many distinct records. It replaces everything before it, including a snapshot that was
+// interrupted, so the sequencer skips to the newest manifest. With an existing slot, the connector reads each table at
+// its own time, and then sends the transactions since the snapshot's start. So the unit ends only at a commit that
+// follows the last of those reads.
 //
 // An END proves a marker if it was written after the marker's barrier, and committed after the marker's creation. The
 // first condition needs no clock, and notices a connector that has stopped. The second notices one that is behind.

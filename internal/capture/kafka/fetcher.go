@@ -36,6 +36,8 @@ type chunk struct {
 	converted chan struct{}
 	changes   []change
 	err       error
+	// idOutsideKey is a column of the ids that the keys of Debezium's independent records lack, or is empty.
+	idOutsideKey string
 }
 
 // bufferPool is a kgo.PoolDecompressBytes. The client decompresses each broker's batches in one goroutine, which
@@ -63,13 +65,9 @@ type fetcher struct {
 
 func (f *fetcher) run(ctx context.Context) error {
 	for {
-		fetches := f.client.PollFetches(ctx)
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-		// The records after a loss must not be applied.
-		for _, failure := range fetches.Errors() {
-			return describeFetchError(failure)
+		fetches, err := pollFetches(ctx, f.client)
+		if err != nil {
+			return err
 		}
 		for _, fetch := range fetches {
 			for _, fetched := range fetch.Topics {
@@ -79,6 +77,18 @@ func (f *fetcher) run(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// pollFetches returns no records with an error, because those after a loss must not be applied.
+func pollFetches(ctx context.Context, client *kgo.Client) (kgo.Fetches, error) {
+	fetches := client.PollFetches(ctx)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	for _, failure := range fetches.Errors() {
+		return nil, describeFetchError(failure)
+	}
+	return fetches, nil
 }
 
 func (f *fetcher) sendChunks(ctx context.Context, fetched kgo.FetchTopic) error {

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -92,8 +93,38 @@ func (a *attempt) findGapEnd(ctx context.Context, probed gap) int64 {
 }
 
 // queueGap queues a change without events, unless the partition has advanced since the probe.
-func queueGap(found gap) {
-	if p := found.partition; p.fetchedOffset == found.start {
-		p.push([]change{{next: position{offset: found.end, leaderEpoch: -1}}})
+func (a *attempt) queueGap(found gap) error {
+	p := found.partition
+	if p.fetchedOffset != found.start {
+		return nil
 	}
+	if found.end > p.consumed.offset {
+		if err := a.acceptGap(p, max(found.start, p.consumed.offset)); err != nil {
+			return err
+		}
+	}
+	return queueChanges(p, []change{{next: position{offset: found.end, leaderEpoch: -1}}})
+}
+
+// acceptGap returns an error if the missing record at offset may leave a previous value readable. With transactions,
+// the counts show every loss.
+func (a *attempt) acceptGap(p *partition, offset int64) error {
+	guard := &p.topic.tombstones
+	if a.transactions != nil || guard.Retention == unlimitedRetention {
+		return nil
+	}
+	// The record that has replaced the missing one may lie beyond the barriers so far.
+	a.pendingMarkers = nil
+	p.topic.compactedRecord = describeRecord(p.topic.name, p.index, offset)
+	return guard.checkGap(p.topic.compactedRecord, time.Now())
+}
+
+// checkCompactedIDs returns an error if a record that a later one has replaced may have been the only one to delete an item.
+func checkCompactedIDs(t *topic, idOutsideKey string) error {
+	if t.compactedRecord == "" || idOutsideKey == "" {
+		return nil
+	}
+	return &permanentError{fmt.Errorf("compaction has removed the record at %s, which may have had the previous value of "+
+		"column %q, which is in an id; let the connector write a snapshot to a topic without compaction%s",
+		t.compactedRecord, idOutsideKey, startOverRemedy)}
 }

@@ -16,15 +16,16 @@ import (
 type consumer struct {
 	clientOptions []kgo.Opt
 	// registry is nil unless the records are in Avro.
-	registry *record.Registry
-	catalog  *record.Catalog
-	// newestSnapshot is the position of the newest snapshot that an attempt has seen, or 0.
-	newestSnapshot uint64
+	registry      *record.Registry
+	catalog       *record.Catalog
+	skippedRanges skippedRanges
+	// newestSnapshot describes the newest snapshot that an attempt has seen, or is nil.
+	newestSnapshot *manifest
 	// missingTopics are those that this process has warned about.
 	missingTopics  map[string]bool
 	isLoadComplete bool
-	// truncation is the first truncationError. It ends every later attempt.
-	truncation error
+	// permanentErr is the first permanentError. It ends every later attempt.
+	permanentErr error
 }
 
 // NewSource returns the source for the topics of file. It does not connect.
@@ -36,6 +37,9 @@ func NewSource(file *mapping.File, config Config) (_ capture.Source, err error) 
 	if c.clientOptions, err = config.listClientOptions(); err != nil {
 		return nil, err
 	}
+	if c.skippedRanges, err = parseSkippedRanges(config.SkippedRanges); err != nil {
+		return nil, err
+	}
 	if file.Format == mapping.FormatAvro {
 		c.registry, err = config.newRegistry()
 	}
@@ -44,12 +48,12 @@ func NewSource(file *mapping.File, config Config) (_ capture.Source, err error) 
 
 // RunAttempt implements capture.Source.
 func (c *consumer) RunAttempt(ctx context.Context, sink *capture.Sink) error {
-	if c.truncation != nil {
-		return c.truncation
+	if c.permanentErr != nil {
+		return c.permanentErr
 	}
 	err := (&attempt{consumer: c, Sink: sink}).run(ctx)
-	if _, isTruncation := errors.AsType[*truncationError](err); isTruncation {
-		c.truncation = err
+	if _, isPermanent := errors.AsType[*permanentError](err); isPermanent {
+		c.permanentErr = err
 	}
 	if errors.Is(err, errNewerSnapshot) {
 		return nil

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
 // topic is the state of reading one topic.
@@ -16,36 +18,68 @@ type topic struct {
 	// hasEvents is true once a record of the topic has given events.
 	hasEvents  bool
 	partitions []*partition
+
+	// The following fields are set only if the records are independent.
+	table      *mapping.Table
+	order      *orderTracker
+	tombstones tombstoneGuard
+	// compactedRecord names the last record that this attempt has missed because of compaction, or is empty.
+	compactedRecord string
 }
 
-// partition is the state of reading one partition. Invariant: consumed.offset <= fetchedOffset.
+// partition is the state of reading one partition.
 type partition struct {
 	topic *topic
 	index int32
-	// queue has the changes between consumed and fetchedOffset.
+	// queue has the changes between consumed and fetchedOffset, unless isReplaying.
 	queue       []change
 	queuedBytes int
 	isPaused    bool
 	// consumed follows the last change that was applied or dropped, and committed the last of a whole unit.
 	consumed, committed position
 	fetchedOffset       int64
-	// compactedOffset is that of the last consumed change with followsCompaction, or 0. A sequencer may clear it.
-	compactedOffset int64
+	// settledOffset is at most consumed.offset. With independent records, each one below it is older than all that are
+	// not consumed, in any partition. An attempt starts to fetch there, to learn which items the others have written.
+	settledOffset int64
 	// endOffset is that of the latest barrier.
 	endOffset int64
 	// progressTime is that of the first barrier since the partition last advanced or was probed, or zero.
 	progressTime time.Time
-	// predecessorEnds has, for each partition with a lower index, the offset that it must reach before this one starts.
-	predecessorEnds []int64
+}
+
+// isReplaying reports whether the partition has yet to fetch records that an earlier attempt has applied.
+func (p *partition) isReplaying() bool { return p.fetchedOffset < p.consumed.offset }
+
+// replayChanges records the writes of the changes that an earlier attempt has applied, and returns the others.
+func (p *partition) replayChanges(changes []change) ([]change, error) {
+	for ; len(changes) > 0 && changes[0].next.offset <= p.consumed.offset; changes = changes[1:] {
+		replayed := &changes[0]
+		// The broker checks only the epoch at the offset where fetching starts.
+		if saved := p.consumed.leaderEpoch; saved >= 0 && replayed.next.leaderEpoch > saved {
+			return nil, newTruncationError(p, replayed.next.offset-1)
+		}
+		_ = p.markUnorderedWrites(replayed) // That attempt has saved the marks.
+		p.fetchedOffset = replayed.next.offset
+	}
+	return changes, nil
+}
+
+// findGap returns the first offset from consumed on that has no record among changes, which are not pushed yet, or -1.
+func (p *partition) findGap(changes []change) int64 {
+	offset := max(p.fetchedOffset, p.consumed.offset)
+	for index := range changes {
+		if changes[index].next.offset > offset+1 {
+			return offset
+		}
+		offset = max(offset, changes[index].next.offset)
+	}
+	return -1
 }
 
 func (p *partition) push(changes []change) {
 	for index := range changes {
-		pushed := &changes[index]
-		// The client also skips aborted records, but their producer's next record is a marker.
-		pushed.followsCompaction = pushed.isData && pushed.next.offset > p.fetchedOffset+1
-		p.queuedBytes += pushed.recordBytes
-		p.fetchedOffset = pushed.next.offset
+		p.queuedBytes += changes[index].recordBytes
+		p.fetchedOffset = changes[index].next.offset
 	}
 	if len(p.queue) == 0 {
 		p.queue = changes
@@ -71,23 +105,12 @@ func (p *partition) pop() *change {
 	}
 	p.queuedBytes -= head.recordBytes
 	p.consumed = head.next
-	if head.followsCompaction {
-		p.compactedOffset = head.next.offset - 1
-	}
 	p.topic.hasEvents = p.topic.hasEvents || len(head.events) > 0
 	return head
 }
 
 // isHeadUnknown reports whether the partition has a record below the barrier, and none is queued.
 func (p *partition) isHeadUnknown() bool { return len(p.queue) == 0 && p.fetchedOffset < p.endOffset }
-
-// isHeld reports whether an older partition may still have earlier records of this partition's keys.
-func (p *partition) isHeld() bool {
-	if hasReached(p.topic, p.predecessorEnds) {
-		p.predecessorEnds = nil
-	}
-	return p.predecessorEnds != nil
-}
 
 // hasReached reports whether each partition of t is consumed up to its element of offsets, if it has one.
 func hasReached(t *topic, offsets []int64) bool {

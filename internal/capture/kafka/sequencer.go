@@ -1,6 +1,6 @@
 package kafka
 
-import "time"
+import "slices"
 
 // stepKind says what the caller of a sequencer does next.
 type stepKind uint8
@@ -30,8 +30,8 @@ type step struct {
 
 // sequencer decides in which order the queued changes are applied, and where units end. It does no I/O.
 type sequencer interface {
-	// getNextStep consumes changes until it has a step. barrierTime is that of the latest barrier.
-	getNextStep(barrierTime time.Time) step
+	// getNextStep consumes changes until it has a step.
+	getNextStep() step
 	// isProven reports whether the committed units have everything that the source had at the creation of b's marker.
 	isProven(b *barrier) bool
 	// describeWait says why the last step was a waitStep.
@@ -47,9 +47,17 @@ type recordSequencer struct {
 	// current is the partition of the current unit, or nil.
 	current   *partition
 	unitBytes int
+	// loadEnd is set while the records below it are read as one unit.
+	loadEnd *barrier
+	// onMark gets the cause for which a change has marked an item.
+	onMark func(cause error)
 }
 
-func (s *recordSequencer) getNextStep(time.Time) step {
+func (s *recordSequencer) getNextStep() step {
+	if s.loadEnd != nil && s.current == nil && s.hasReached(s.loadEnd) {
+		s.loadEnd = nil
+		return step{kind: commitStep}
+	}
 	if s.current == nil {
 		s.current = s.findReadyPartition()
 		s.unitBytes = 0
@@ -62,18 +70,24 @@ func (s *recordSequencer) getNextStep(time.Time) step {
 		return step{kind: stopStep, err: err}
 	}
 	applied := p.pop()
+	if cause := p.markUnorderedWrites(applied); cause != nil {
+		s.onMark(cause)
+	}
 	s.unitBytes += max(applied.recordBytes, applied.eventBytes)
 	next := p.getHead()
 	if next == nil || next.err != nil || s.unitBytes >= maxUnitBytes {
 		s.current = nil
 	}
-	return step{kind: applyStep, change: applied, endsUnit: s.current == nil}
+	return step{kind: applyStep, change: applied, endsUnit: s.current == nil && s.loadEnd == nil}
 }
 
 func (s *recordSequencer) findReadyPartition() *partition {
 	for _, t := range s.topics {
+		if slices.ContainsFunc(t.partitions, (*partition).isReplaying) {
+			continue
+		}
 		for _, p := range t.partitions {
-			if len(p.queue) > 0 && !p.isHeld() {
+			if len(p.queue) > 0 {
 				return p
 			}
 		}
@@ -81,7 +95,9 @@ func (s *recordSequencer) findReadyPartition() *partition {
 	return nil
 }
 
-func (s *recordSequencer) isProven(b *barrier) bool {
+func (s *recordSequencer) isProven(b *barrier) bool { return s.loadEnd == nil && s.hasReached(b) }
+
+func (s *recordSequencer) hasReached(b *barrier) bool {
 	for index, t := range s.topics {
 		if !hasReached(t, b.topics[index].endOffsets) {
 			return false

@@ -3,124 +3,109 @@ package kafka
 import (
 	"fmt"
 	"time"
+
+	"github.com/bilmora/genpin/internal/hashtable"
 )
 
-const (
-	// snapshotQuietPeriod exceeds the time in which a connector that writes one partition also writes each other one for
-	// which it has records. After a partition was unavailable, that includes retry.backoff.max.ms, by default 1 s.
-	snapshotQuietPeriod = 3 * time.Second
-	// maxQuietStep is the most that one barrier adds to a quiet period. A longer interval may have been an outage.
-	maxQuietStep = 2 * markerInterval
-	// maxClockSkew is how far the database's clock may be ahead of the connector's.
-	maxClockSkew = 3 * time.Second
-)
+// maxClockSkew is how far the database's clock may be ahead of the connector's.
+const maxClockSkew = 3 * time.Second
 
 // snapshotProgress is the state of reading the records of a snapshot.
 type snapshotProgress struct {
-	// hasSuccessor and hasLast have an element for each table.
-	hasSuccessor, hasLast []bool
-	quiet                 quietPeriod
-	// degradedTopic is that of the latest barrier.
-	degradedTopic string
+	manifest
+	// minPosition is that of the last commit before the snapshot.
+	minPosition uint64
+	// position is that of the snapshot's records, or 0 before the first.
+	position uint64
+	// takenCounts has the number of distinct records of each table, and takenRecords their digests.
+	takenCounts  []int
+	takenRecords hashtable.Table
 }
 
-// quietPeriod is a sequence of barriers below which no record of a snapshot was left. Its zero value has not begun.
-type quietPeriod struct {
-	barrierTime time.Time
-	duration    time.Duration
-	// logEnd is the end of the transaction topic in the latest barrier up to the end of the period.
-	logEnd int64
+// skipToSnapshot consumes the transaction topic up to the snapshot's STARTED, and reports whether it is past that.
+func (s *transactionSequencer) skipToSnapshot() bool {
+	for s.log.consumed.offset <= s.snapshot.offset {
+		if s.log.getHead() == nil {
+			return false
+		}
+		if skipped := s.log.pop(); skipped.kind == endKind {
+			s.snapshot.minPosition = max(s.snapshot.minPosition, skipped.logPosition)
+		}
+	}
+	return true
 }
 
-// addBarrier may get the same barrier repeatedly.
-func (q *quietPeriod) addBarrier(barrierTime time.Time, logEnd int64) {
-	if q.duration >= snapshotQuietPeriod {
-		return
+// locateSnapshot takes the first END after the snapshot. A record with an earlier position is no later than the snapshot.
+func (s *transactionSequencer) locateSnapshot(end *change) error {
+	if end.logPosition <= s.snapshot.minPosition {
+		return fmt.Errorf("%s has the position %d of the database, and follows a snapshot after position %d, as after a "+
+			"restore; let the connector write a snapshot to new topics", s.log.describeHead(), end.logPosition,
+			s.snapshot.minPosition)
 	}
-	if !q.barrierTime.IsZero() {
-		q.duration += min(barrierTime.Sub(q.barrierTime), maxQuietStep)
-	}
-	q.barrierTime = barrierTime
-	q.logEnd = logEnd
+	s.positions.Snapshot = end.logPosition - 1
+	s.positions.Applied = s.positions.Snapshot
+	return nil
 }
 
-// observeBarrier must get each barrier before getNextStep does. It begins the quiet period of a snapshot again if the
-// brokers may have refused the connector's records.
-func (s *transactionSequencer) observeBarrier(b *barrier) {
-	if s.snapshot == nil {
-		return
-	}
-	s.snapshot.degradedTopic = b.degradedTopic
-	if b.followsFailure || b.degradedTopic != "" {
-		s.snapshot.quiet = quietPeriod{}
-	}
-}
-
-func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition) step {
-	head := p.getHead()
+// takeSnapshotRecord handles a head that is a record of some snapshot. isObsolete asks the caller to drop it. end is
+// nil only if s.snapshot is.
+func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition, end *change) (_ step, isObsolete bool) {
+	head, progress := p.getHead(), s.snapshot
+	isNewer := head.logPosition > s.positions.Snapshot || head.readTime > s.positions.SnapshotEndTime
 	switch {
-	case head.logPosition != s.positions.Snapshot:
-		return step{kind: stopStep, err: fmt.Errorf("%s belongs to a snapshot at position %d of the database, which is "+
-			"below the applied position %d, as after a restore%s", p.describeHead(), head.logPosition, s.positions.Applied,
-			startOverRemedy)}
-	case s.snapshot == nil && s.consistentTime.IsZero():
-		s.lateRecordCount++
-	case s.snapshot == nil:
-		s.extendConsistentTime(head)
-	default:
-		s.extendConsistentTime(head)
-		s.snapshot.hasSuccessor[tableIndex] = s.snapshot.hasSuccessor[tableIndex] || head.hasSuccessor
-		s.snapshot.hasLast[tableIndex] = s.snapshot.hasLast[tableIndex] || head.isLast
-		s.snapshot.quiet = quietPeriod{}
+	case progress != nil && (head.logPosition < progress.minPosition || head.readTime < progress.startTime):
+		return step{}, true
+	case isNewer && (progress != nil || end == nil || head.logPosition >= end.logPosition):
+		return step{kind: waitStep}, false
+	case isNewer:
+		return step{kind: stopStep, err: s.newNotificationError(p.describeHead() + " belongs to a snapshot that")}, false
+	case progress == nil:
+		return step{}, true
+	case progress.position != 0 && head.logPosition != progress.position:
+		return step{kind: stopStep, err: fmt.Errorf("%s belongs to another snapshot with the same times; synchronize the "+
+			"clocks of the Connect workers%s", p.describeHead(), snapshotRemedy)}, false
+	case progress.addRecord(head.valueDigest):
+		progress.position = head.logPosition
+		progress.takenCounts[tableIndex]++
+		return step{kind: applyStep, change: p.pop()}, false
 	}
-	return step{kind: applyStep, change: p.pop()}
+	return step{}, true
 }
 
-func (s *transactionSequencer) extendConsistentTime(read *change) {
-	if earliest := read.readTime.Add(maxClockSkew); earliest.After(s.consistentTime) {
-		s.consistentTime = earliest
+// addRecord returns false for a record that the producer has repeated. Its bytes are then the same.
+func (p *snapshotProgress) addRecord(digest [2]uint64) bool {
+	// Neither a key nor a value of the table can be 0.
+	for key, value := digest[0]|1, digest[1]|1; ; key += 2 {
+		switch p.takenRecords.Get(key) {
+		case value:
+			return false
+		case 0:
+			p.takenRecords.Set(key, value)
+			return true
+		}
 	}
 }
 
-// finishSnapshot is called while no record of the snapshot is left below the barrier. It returns a waitStep or a
-// stopStep, and clears s.snapshot once it takes the records to be complete.
-func (s *transactionSequencer) finishSnapshot(barrierTime time.Time) step {
-	if err := s.checkCompaction(); err != nil {
-		return step{kind: stopStep, err: err}
+// findIncompleteTable returns the index of a table whose records do not match its row count, or -1.
+func (p *snapshotProgress) findIncompleteTable() int {
+	for index, rowCount := range p.rowCounts {
+		if p.takenCounts[index] != rowCount {
+			return index
+		}
 	}
-	quiet := &s.snapshot.quiet
-	quiet.addBarrier(barrierTime, s.log.endOffset)
-	if s.log.endOffset > quiet.logEnd && s.findIncompleteTable() == nil {
+	return -1
+}
+
+// releaseSnapshot frees the memory of s.snapshot, if there is one, and clears it.
+func (s *transactionSequencer) releaseSnapshot() {
+	if s.snapshot != nil {
+		s.snapshot.takenRecords.Clear()
 		s.snapshot = nil
 	}
-	return step{kind: waitStep}
 }
 
-// checkCompaction returns an error if a partition lacks offsets among the snapshot's records, or next to them. Unlike
-// a transaction, a snapshot has no count that would show the loss.
-func (s *transactionSequencer) checkCompaction() error {
-	for _, table := range s.tables {
-		for _, p := range table.partitions {
-			offset := p.compactedOffset
-			if head := p.getHead(); head != nil && head.followsCompaction {
-				offset = head.next.offset - 1
-			}
-			if offset != 0 {
-				return fmt.Errorf("compaction has removed the records before %s, so the connector's snapshot may lack rows; "+
-					"set min.compaction.lag.ms above capture's longest outage%s",
-					describeRecord(table.name, p.index, offset), snapshotRemedy)
-			}
-		}
-	}
-	return nil
-}
-
-// findIncompleteTable returns a table of the snapshot whose last record is missing, or nil.
-func (s *transactionSequencer) findIncompleteTable() *topic {
-	for index, table := range s.tables {
-		if s.snapshot.hasSuccessor[index] && !s.snapshot.hasLast[index] {
-			return table
-		}
-	}
-	return nil
+// newNotificationError takes a subject that ends in a relative pronoun.
+func (s *transactionSequencer) newNotificationError(subject string) error {
+	return fmt.Errorf("%s no notification announces, so capture cannot tell whether it has all rows; give the connector "+
+		"notification.enabled.channels=sink and notification.sink.topic.name=%s%s", subject, s.log.topic.name, snapshotRemedy)
 }

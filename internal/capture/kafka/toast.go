@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/twmb/franz-go/pkg/kgo"
+
 	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/capture/record"
 )
@@ -21,8 +23,22 @@ var placeholderForms = listPlaceholderForms()
 
 var (
 	unavailableCause = []byte("the value is an unchanged TOAST value, which needs REPLICA IDENTITY FULL")
-	ambiguousCause   = []byte("the value is NULL or an unchanged TOAST value; only REPLICA IDENTITY FULL tells them apart")
+	ambiguousCause   = []byte("the value is NULL or an unchanged TOAST value; " + fullIdentityRemedy)
 )
+
+const fullIdentityRemedy = `give the table REPLICA IDENTITY FULL, and its mapping "replica_identity_full: true"`
+
+// oldKeyHeader marks the create that, with a delete, stands for an update of the primary key.
+const oldKeyHeader = "__debezium.oldkey"
+
+// mayLackValues reports whether a null in a record's new row can stand for an unchanged TOAST value. oldRow may be nil.
+func mayLackValues(table *record.Table, source *kgo.Record, operation string, oldRow []mapping.Value) bool {
+	if operation == "u" {
+		return oldRow == nil
+	}
+	isOldKey := func(header kgo.RecordHeader) bool { return header.Key == oldKeyHeader }
+	return !table.Binding.Table.HasFullReplicaIdentity && slices.ContainsFunc(source.Headers, isOldKey)
+}
 
 func listPlaceholderForms() []string {
 	text := strconv.Quote(placeholder)
@@ -45,11 +61,11 @@ func isPlaceholder(value []byte) bool {
 // resolveUnavailableValues replaces each value of newRow that the source did not send with that of oldRow, or else
 // makes it Invalid. newRow was read from after, and oldRow from before or is nil.
 func resolveUnavailableValues(
-	table *record.Table, before, after record.Object, oldRow, newRow []mapping.Value, isUpdate bool,
+	table *record.Table, before, after record.Object, oldRow, newRow []mapping.Value, mayLackValues bool,
 ) {
 	for _, field := range after.Fields {
 		isUnavailable := isPlaceholder(field.Value)
-		isAmbiguous := isUpdate && oldRow == nil && string(field.Value) == "null"
+		isAmbiguous := mayLackValues && string(field.Value) == "null"
 		if !isUnavailable && !isAmbiguous {
 			continue
 		}

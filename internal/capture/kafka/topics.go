@@ -2,13 +2,18 @@ package kafka
 
 import (
 	"fmt"
-	"slices"
 
 	"github.com/twmb/franz-go/pkg/kgo"
 )
 
-// truncationError says that a partition ends before its saved offset. Later records can hide that from the brokers.
-type truncationError struct{ error }
+// permanentError ends every attempt of the process. A later one might miss a loss, such as a truncation that new records
+// have covered.
+type permanentError struct{ error }
+
+func newTruncationError(p *partition, endOffset int64) error {
+	return &permanentError{fmt.Errorf("topic %s, partition %d was truncated to offset %d after capture had read up to %d%s",
+		p.topic.name, p.index, endOffset, p.committed.offset, startOverRemedy)}
+}
 
 // checkTopics returns an error if a topic of the first barrier of an attempt cannot be read.
 func (a *attempt) checkTopics(first *barrier) error {
@@ -18,14 +23,19 @@ func (a *attempt) checkTopics(first *barrier) error {
 		switch {
 		case len(listed.endOffsets) > 0 || len(t.partitions) > 0:
 		case isTransactionTopic:
-			return fmt.Errorf("topic %s does not exist, so capture cannot tell Debezium's transactions apart; give the "+
-				"connector provide.transaction.metadata=true and wait for its first transaction after the snapshot, or set "+
-				`"independent_records: true" under "debezium" if no two records need to become visible together`, t.name)
+			return fmt.Errorf("topic %s does not exist, so capture cannot tell Debezium's transactions apart; start the "+
+				"connector with provide.transaction.metadata=true, notification.enabled.channels=sink and "+
+				`notification.sink.topic.name=%[1]s, or set "independent_records: true" under "debezium" if no two records `+
+				"need to become visible together", t.name)
 		case a.Mapping.Debezium == nil:
 			return fmt.Errorf("topic %s does not exist", t.name)
 		case !a.missingTopics[t.name]:
 			a.missingTopics[t.name] = true
 			a.Logger.Warn("the topic does not exist, so its table is taken to be empty", "topic", t.name)
+		}
+		if first.retentions != nil && first.retentions[index] == unknownRetention && len(listed.endOffsets) > 0 {
+			a.Logger.Warn("cannot describe the topic's configuration, so a gap in its offsets will stop capture; "+
+				"allow its user DescribeConfigs", "topic", t.name)
 		}
 		if err := checkOffsets(t, listed); err != nil {
 			return err
@@ -53,9 +63,13 @@ func checkOffsets(t *topic, listed listedTopic) error {
 		case offset < listed.startOffsets[index]:
 			return newLossError(t, index, offset, listed.startOffsets[index])
 		case offset > listed.endOffsets[index]:
-			return &truncationError{fmt.Errorf("topic %s, partition %d was truncated to offset %d after capture had read "+
-				"up to %d%s", t.name, index, listed.endOffsets[index], offset, startOverRemedy)}
+			return newTruncationError(p, listed.endOffsets[index])
+		case p.settledOffset < listed.startOffsets[index] && len(listed.endOffsets) > 1:
+			return fmt.Errorf("the records at offsets %d to %d of topic %s, partition %d were deleted while capture still "+
+				"had to compare their keys with those of other partitions%s", p.settledOffset, listed.startOffsets[index]-1,
+				t.name, index, startOverRemedy)
 		}
+		p.settledOffset = max(p.settledOffset, listed.startOffsets[index])
 	}
 	return nil
 }
@@ -81,6 +95,9 @@ func (a *attempt) applyBarrier(b *barrier) error {
 		}
 		for partitionIndex, p := range t.partitions {
 			p.endOffset = listed.endOffsets[partitionIndex]
+		}
+		if b.retentions != nil {
+			t.tombstones.observeRetention(b.retentions[index])
 		}
 	}
 	a.barrierTime = b.time
@@ -108,18 +125,20 @@ func (a *attempt) addPartitions(t *topic, listed listedTopic) error {
 	return nil
 }
 
-// startPartitions makes the client fetch the partitions that it does not fetch yet. b is the latest barrier.
-func (a *attempt) startPartitions(b *barrier) {
+// startPartitions makes the client fetch the partitions that it does not fetch yet.
+func (a *attempt) startPartitions() {
 	offsets := map[string]map[int32]kgo.Offset{}
 	for index, t := range a.topics {
 		for _, p := range t.partitions[a.startedCounts[index]:] {
 			if offsets[t.name] == nil {
 				offsets[t.name] = map[int32]kgo.Offset{}
 			}
-			offsets[t.name][p.index] = kgo.NoResetOffset().At(p.committed.offset).WithEpoch(p.committed.leaderEpoch)
-			if mayBeAdded := t.hasEvents && p.committed.offset == 0; mayBeAdded {
-				p.predecessorEnds = slices.Clone(b.topics[index].endOffsets[:p.index])
+			start := p.committed
+			if p.settledOffset < start.offset {
+				start = position{offset: p.settledOffset, leaderEpoch: -1}
 			}
+			p.fetchedOffset = start.offset
+			offsets[t.name][p.index] = kgo.NoResetOffset().At(start.offset).WithEpoch(start.leaderEpoch)
 			a.partitions = append(a.partitions, p)
 		}
 		a.startedCounts[index] = len(t.partitions)

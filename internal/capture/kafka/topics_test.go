@@ -16,7 +16,7 @@ func TestSavedOffsetMustBeWithinItsPartition(t *testing.T) {
 	}
 	require.NoError(t, check(1, 5, 5))
 	require.ErrorContains(t, check(1, 7, 9), "offsets 5 to 6 of topic usage, partition 0 were deleted")
-	require.ErrorAs(t, check(1, 0, 4), new(*truncationError))
+	require.ErrorAs(t, check(1, 0, 4), new(*permanentError))
 	require.ErrorContains(t, check(2, 0, 9), "created anew")
 	require.ErrorContains(t, checkOffsets(saved, listedTopic{}), "was deleted")
 }

@@ -11,9 +11,12 @@ const snapshotRemedy = "; then reset the connector's offsets and drop its slot, 
 
 // sourcePositions are the positions in the log of Debezium's source that a checkpoint has.
 type sourcePositions struct {
-	// Applied is that of the last applied commit or snapshot.
-	Applied  uint64 `json:"applied,omitzero"`
-	Snapshot uint64 `json:"snapshot,omitzero"`
+	// Applied is that of the last applied commit, or Snapshot.
+	Applied uint64 `json:"applied,omitzero"`
+	// Snapshot is just below the first commit after the last snapshot, whose manifest has the two times.
+	Snapshot          uint64 `json:"snapshot,omitzero"`
+	SnapshotStartTime int64  `json:"snapshot_start_time,omitzero"`
+	SnapshotEndTime   int64  `json:"snapshot_end_time,omitzero"`
 	// Unended has, in order, the id of each transaction whose BEGIN has been consumed, and not its END.
 	Unended []string `json:"unended,omitzero"`
 }
@@ -25,9 +28,11 @@ type transactionSequencer struct {
 	// log is the partition of the transaction topic.
 	log       *partition
 	positions sourcePositions
-	// newestSnapshot is the highest position of a snapshot among the changes that were queued.
-	newestSnapshot uint64
-	// snapshot is set while the records of the snapshot at positions.Snapshot are read.
+	// scan is the latest result of reading ahead in log.
+	scan logScan
+	// hasNotification is true once a notification has been consumed.
+	hasNotification bool
+	// snapshot is set until each row of a snapshot has been applied.
 	snapshot *snapshotProgress
 	// consistentTime is set while the current unit has records of a snapshot. It ends at the first commit from then on.
 	consistentTime time.Time
@@ -35,12 +40,10 @@ type transactionSequencer struct {
 	transaction *transactionProgress
 	// lastEnd is that of the last unit that this sequencer has committed, or nil.
 	lastEnd *change
-	// failure is the cause of the stop. All changes are dropped from then on, in search of a newer snapshot.
+	// failure is the cause of the stop.
 	failure error
-	// failureLogEnd is how far log was fetched at the failure. The stop is certain once a barrier covers that.
+	// failureLogEnd is the end of log at the failure. The stop is certain once the scan has found no snapshot up to there.
 	failureLogEnd int64
-	// lateRecordCount is the number of a snapshot's records that were applied after its unit.
-	lateRecordCount int
 }
 
 type transactionProgress struct {
@@ -51,34 +54,28 @@ type transactionProgress struct {
 	number              int64
 }
 
-// newTransactionSequencer continues after saved, or with the snapshot at newestSnapshot if that is newer.
+// newTransactionSequencer continues after saved, or with the snapshot of newest if log has not passed that. newest may
+// be nil. The caller continues the sequencer's scan.
 func newTransactionSequencer(
-	tables []*topic, log *partition, saved sourcePositions, newestSnapshot uint64,
+	tables []*topic, log *partition, saved sourcePositions, newest *manifest,
 ) *transactionSequencer {
-	s := &transactionSequencer{tables: tables, log: log, positions: saved}
-	if newestSnapshot > saved.Snapshot {
-		s.positions = sourcePositions{Applied: newestSnapshot, Snapshot: newestSnapshot}
-		s.snapshot = &snapshotProgress{hasSuccessor: make([]bool, len(tables)), hasLast: make([]bool, len(tables))}
+	s := &transactionSequencer{tables: tables, log: log, positions: saved, scan: logScan{endOffset: log.consumed.offset}}
+	if newest != nil && newest.offset >= log.consumed.offset {
+		s.positions = sourcePositions{SnapshotStartTime: newest.startTime, SnapshotEndTime: newest.endTime}
+		s.snapshot = &snapshotProgress{manifest: *newest, minPosition: saved.Applied, takenCounts: make([]int, len(tables))}
+		s.consistentTime = time.UnixMilli(newest.endTime).Add(maxClockSkew)
+		s.scan.endOffset = newest.offset + 1
 	}
+	s.scan.newest.startTime = s.positions.SnapshotStartTime
 	return s
 }
 
-// observeChanges must get all changes before they are queued.
-func (s *transactionSequencer) observeChanges(changes []change) {
-	for index := range changes {
-		// A snapshot below the applied position cannot be continued from. getNextStep refuses it.
-		if queued := &changes[index]; queued.kind == snapshotKind && queued.logPosition >= s.positions.Applied {
-			s.newestSnapshot = max(s.newestSnapshot, queued.logPosition)
-		}
-	}
-}
-
-func (s *transactionSequencer) getNextStep(barrierTime time.Time) step {
-	if s.newestSnapshot > s.positions.Snapshot {
+func (s *transactionSequencer) getNextStep() step {
+	if s.scan.isComplete() {
 		return step{kind: restartStep}
 	}
 	if s.failure == nil {
-		next := s.advance(barrierTime)
+		next := s.advance()
 		if next.kind == applyStep && next.change.err != nil {
 			next.err = next.change.err
 		}
@@ -86,47 +83,58 @@ func (s *transactionSequencer) getNextStep(barrierTime time.Time) step {
 			return next
 		}
 		s.failure = next.err
-		s.failureLogEnd = s.log.fetchedOffset
+		s.failureLogEnd = s.log.endOffset
 	}
-	for _, t := range append(slices.Clip(s.tables), s.log.topic) {
-		for _, p := range t.partitions {
-			for p.getHead() != nil {
-				p.pop()
-			}
-		}
-	}
-	if s.log.endOffset < s.failureLogEnd || findUnknownHead(s.tables) != nil {
+	if hasStarted := s.scan.newest.rowCounts != nil; hasStarted || s.scan.endOffset < s.failureLogEnd {
 		return step{kind: waitStep}
 	}
 	return step{kind: stopStep, err: s.failure}
 }
 
 // advance returns a step with an error for a stop.
-func (s *transactionSequencer) advance(barrierTime time.Time) step {
+func (s *transactionSequencer) advance() step {
 	if s.transaction != nil {
 		return s.advanceTransaction()
 	}
+	if s.snapshot != nil && !s.skipToSnapshot() {
+		return step{kind: waitStep}
+	}
 	end, next := s.findEnd()
-	if next.kind != waitStep {
+	if next.kind != waitStep || end == nil && s.snapshot != nil {
 		return next
+	}
+	if end != nil && s.positions.Applied == 0 {
+		if err := s.checkFirstEnd(end); err != nil {
+			return step{kind: stopStep, err: err}
+		}
 	}
 	for tableIndex := range s.tables {
 		if next := s.cleanHeads(tableIndex, end); next.kind != waitStep {
 			return next
 		}
 	}
-	// The barrier makes sure that a snapshot which the connector wrote before the END has been noticed.
+	// The changes of a transaction whose END was lost are below a barrier that follows the next END.
 	if end == nil || s.log.endOffset < end.next.offset || findUnknownHead(s.tables) != nil {
 		return step{kind: waitStep}
 	}
-	if s.snapshot != nil {
-		if next := s.finishSnapshot(barrierTime); s.snapshot != nil {
-			return next
-		}
+	if s.snapshot != nil && s.snapshot.findIncompleteTable() >= 0 {
+		return step{kind: waitStep}
 	}
+	s.releaseSnapshot()
 	ids := append(removeID(s.positions.Unended, end.transactionID), end.transactionID)
 	s.transaction = &transactionProgress{ids: ids, number: 1}
 	return s.advanceTransaction()
+}
+
+// checkFirstEnd takes the first END after a snapshot, or of the topic.
+func (s *transactionSequencer) checkFirstEnd(end *change) error {
+	switch {
+	case s.snapshot != nil:
+		return s.locateSnapshot(end)
+	case !s.hasNotification:
+		return s.newNotificationError(s.log.describeHead() + " may follow a snapshot that")
+	}
+	return nil
 }
 
 // removeID leaves ids unchanged, because a copy of the positions shares them.
@@ -134,7 +142,8 @@ func removeID(ids []string, removed string) []string {
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == removed })
 }
 
-// findEnd consumes the transaction topic up to a new END, which it returns, or up to a change that needs a step.
+// findEnd consumes the transaction topic up to a new END, which it returns, up to a new snapshot, or up to a change
+// that needs a step.
 func (s *transactionSequencer) findEnd() (*change, step) {
 	for head := s.log.getHead(); head != nil; head = s.log.getHead() {
 		switch {
@@ -144,7 +153,10 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 			return head, step{kind: waitStep}
 		case head.kind == endKind:
 			s.positions.Unended = removeID(s.positions.Unended, head.transactionID)
-		case s.snapshot != nil && head.logPosition < s.positions.Snapshot:
+		case head.kind == startKind && head.readTime != s.positions.SnapshotStartTime:
+			return nil, step{kind: waitStep}
+		case head.kind != beginKind:
+			s.hasNotification = true
 		case !slices.Contains(s.positions.Unended, head.transactionID):
 			s.positions.Unended = append(s.positions.Unended, head.transactionID)
 		}
@@ -166,7 +178,6 @@ func (s *transactionSequencer) cleanHeads(tableIndex int, end *change) step {
 
 func (s *transactionSequencer) cleanHead(tableIndex int, p *partition, end *change) step {
 	for head := p.getHead(); head != nil; head = p.getHead() {
-		isSuperseded := s.snapshot != nil && head.logPosition < s.positions.Snapshot
 		switch {
 		case head.kind == independentKind:
 			return step{kind: applyStep, change: p.pop()}
@@ -178,15 +189,14 @@ func (s *transactionSequencer) cleanHead(tableIndex int, p *partition, end *chan
 			if !isObsolete {
 				return step{kind: waitStep}
 			}
-		case isSuperseded:
-		case head.kind == unsupportedKind:
+		case head.kind == snapshotKind:
+			if next, isObsolete := s.takeSnapshotRecord(tableIndex, p, end); !isObsolete {
+				return next
+			}
+		case s.snapshot == nil || head.readTime >= s.snapshot.startTime:
 			return step{kind: stopStep, err: head.err}
-		default:
-			return s.takeSnapshotRecord(tableIndex, p)
 		}
 		p.pop()
-		// What compaction has removed before an obsolete record was obsolete too.
-		p.compactedOffset = 0
 	}
 	return step{kind: waitStep}
 }
@@ -200,6 +210,9 @@ func (s *transactionSequencer) isObsolete(head, end *change) (bool, error) {
 	switch {
 	case end == nil:
 		return isRepeated && !isFirst && s.positions.Applied != s.positions.Snapshot, nil
+	case head.transactionID == end.transactionID && isFirst && s.positions.Applied != s.positions.Snapshot:
+		return false, fmt.Errorf("the connector has started without offsets and without a snapshot, so the commits after "+
+			"position %d may be lost; set snapshot.mode=initial%s", s.positions.Applied, snapshotRemedy)
 	case head.transactionID == end.transactionID || head.previousCommit >= end.logPosition:
 		return false, nil
 	case isFirst && head.commitTime.After(end.commitTime):
@@ -278,14 +291,20 @@ func (s *transactionSequencer) isProven(b *barrier) bool {
 
 func (s *transactionSequencer) describeWait() string {
 	switch unknown := findUnknownHead(s.tables); {
+	case s.scan.newest.rowCounts != nil && !s.scan.isComplete():
+		return fmt.Sprintf("waiting until the connector's new snapshot has read the table of topic %s; it must have every "+
+			"mapped table, and be no blocking snapshot", s.tables[s.scan.newest.findUnreadTable()].name)
 	case s.failure != nil:
 		return "stopped: " + s.failure.Error()
+	case s.snapshot != nil && s.positions.Applied == 0:
+		return "waiting for the first transaction after the connector's snapshot in topic " + s.log.topic.name
 	case s.snapshot != nil && unknown != nil:
 		return "reading the connector's snapshot: " + describeBacklog(unknown)
-	case s.snapshot != nil && s.findIncompleteTable() != nil:
-		return "waiting for the rest of the connector's snapshot in topic " + s.findIncompleteTable().name
-	case s.snapshot != nil && s.snapshot.degradedTopic != "":
-		return "waiting for the replicas of topic " + s.snapshot.degradedTopic + ", which may delay the connector's snapshot"
+	case s.snapshot != nil && s.snapshot.findIncompleteTable() >= 0:
+		index := s.snapshot.findIncompleteTable()
+		return fmt.Sprintf("waiting for the connector's snapshot, of which topic %s has %d of %d rows; if compaction or "+
+			"a transform has removed the others, take a new snapshot", s.tables[index].name, s.snapshot.takenCounts[index],
+			s.snapshot.rowCounts[index])
 	case unknown != nil:
 		return describeBacklog(unknown)
 	case s.transaction != nil:

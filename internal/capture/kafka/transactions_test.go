@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
 const (
@@ -28,6 +30,18 @@ type tableState map[string]string
 type outgoing struct {
 	queueIndex int
 	change     change
+	// notification is set for a change of startKind or notificationKind.
+	notification notification
+}
+
+// modelTables are those of a connectorModel.
+var modelTables = []*mapping.Table{{Schema: "a"}, {Schema: "b"}}
+
+func newNotification(sent notification) outgoing {
+	if sent.isStart {
+		return outgoing{logQueue, change{kind: startKind, readTime: sent.time}, sent}
+	}
+	return outgoing{logQueue, change{kind: notificationKind}, sent}
 }
 
 // connectorModel is a database with Debezium's connector, which crashes, and the partitions that it writes.
@@ -41,8 +55,8 @@ type connectorModel struct {
 	sequence []outgoing
 	// snapshotRecordCount is the number of records of the last snapshot.
 	snapshotRecordCount int
-	// partitions has what the brokers have.
-	partitions [logQueue + 1][]change
+	// partitions has what the brokers have, and delayed what the producer has yet to write to them.
+	partitions, delayed [logQueue + 1][]outgoing
 }
 
 func newEvents(id, value string) []*genpinv1.Event {
@@ -60,13 +74,17 @@ func (s tableState) applyEvents(events []*genpinv1.Event) {
 	}
 }
 
+func (m *connectorModel) pickQueue(tableIndex int) int {
+	return tableIndex*partitionCount + m.random.IntN(partitionCount)
+}
+
 // commit adds a transaction. Its changes go to any partition, as after a topic has grown.
 func (m *connectorModel) commit(changeCount int, hasEnd bool) {
 	state := maps.Clone(m.states[m.position])
 	m.position += 2
 	id := strconv.FormatUint(m.position, 10)
 	begin := change{kind: beginKind, transactionID: id, logPosition: m.position - 1}
-	m.sequence = append(m.sequence, outgoing{logQueue, begin})
+	m.sequence = append(m.sequence, outgoing{queueIndex: logQueue, change: begin})
 	commitTime := m.getTime()
 	counts := make([]int64, tableCount)
 	for index := range changeCount {
@@ -75,14 +93,14 @@ func (m *connectorModel) commit(changeCount int, hasEnd bool) {
 		value := []string{"", fmt.Sprint(id, ".", index)}[m.random.IntN(2)]
 		events := newEvents(fmt.Sprint(tableIndex, "-", m.random.IntN(rowCount)), value)
 		state.applyEvents(events)
-		m.sequence = append(m.sequence, outgoing{tableIndex*partitionCount + m.random.IntN(partitionCount), change{
+		m.sequence = append(m.sequence, outgoing{queueIndex: m.pickQueue(tableIndex), change: change{
 			kind: transactionKind, transactionID: id, previousCommit: m.previousCommit, number: counts[tableIndex],
 			logPosition: m.position - 1, commitTime: commitTime, events: events,
 		}})
 	}
 	if hasEnd {
 		end := change{kind: endKind, transactionID: id, logPosition: m.position, changeCounts: counts, commitTime: commitTime}
-		m.sequence = append(m.sequence, outgoing{logQueue, end})
+		m.sequence = append(m.sequence, outgoing{queueIndex: logQueue, change: end})
 	}
 	m.states[m.position] = state
 	m.previousCommit = m.position
@@ -91,8 +109,8 @@ func (m *connectorModel) commit(changeCount int, hasEnd bool) {
 // getTime returns the time of the current position. Two commits are further apart than maxClockSkew.
 func (m *connectorModel) getTime() time.Time { return time.Unix(2*int64(m.position), 0) }
 
-// takeSnapshot is the start of a connector without offsets. Each table has a row that no transaction changes, so that
-// it shows. Transactions commit between the reads of the tables, and the connector sends them afterwards.
+// takeSnapshot is the start of a connector without offsets. A table can be empty. Transactions commit between the reads
+// of the tables, and the connector sends them afterwards.
 func (m *connectorModel) takeSnapshot() {
 	m.position += 2
 	m.previousCommit = 0
@@ -100,40 +118,62 @@ func (m *connectorModel) takeSnapshot() {
 	start := m.position
 	m.states[start] = tableState{}
 	for tableIndex := range tableCount {
-		for row := m.random.IntN(rowCount + 1); row <= rowCount; row++ {
+		for row := m.random.IntN(rowCount + 1); row < rowCount; row++ {
 			m.states[start][fmt.Sprint(tableIndex, "-", row)] = fmt.Sprint("snapshot ", start)
 		}
 	}
-	var records []outgoing
+	records := []outgoing{newNotification(notification{isStart: true, time: m.getTime().UnixMilli()})}
 	for tableIndex := range tableCount {
 		for range m.random.IntN(3) {
 			m.commit(m.random.IntN(6), true)
 		}
-		for row := range rowCount + 1 {
+		scanned := notification{time: m.getTime().UnixMilli(), tableName: modelTables[tableIndex].String()}
+		for row := range rowCount {
 			id := fmt.Sprint(tableIndex, "-", row)
 			if value, exists := m.states[m.position][id]; exists {
-				records = append(records, outgoing{tableIndex*partitionCount + m.random.IntN(partitionCount), change{
-					kind: snapshotKind, logPosition: start, hasSuccessor: row < rowCount, isLast: row == rowCount,
-					readTime: m.getTime(), events: newEvents(id, value),
+				scanned.rowCount++
+				records = append(records, outgoing{queueIndex: m.pickQueue(tableIndex), change: change{
+					kind: snapshotKind, logPosition: start, readTime: scanned.time, events: newEvents(id, value),
+					valueDigest: [2]uint64{m.random.Uint64(), m.random.Uint64()},
 				}})
 			}
 		}
+		records = append(records, newNotification(scanned))
 	}
 	m.snapshotRecordCount = len(records)
 	m.sequence = append(records, m.sequence...)
 }
 
-// write gives each partition a prefix of its records in m.sequence, which has at least those before minCount.
-func (m *connectorModel) write(minCount int) {
+// send gives each partition a prefix of its records in m.sequence, which has at least those before minCount. They
+// arrive with flush.
+func (m *connectorModel) send(minCount int) {
 	var limits [logQueue + 1]int
 	for index := range limits {
 		limits[index] = minCount + m.random.IntN(len(m.sequence)-minCount+1)
 	}
 	for index, record := range m.sequence {
-		if queue := &m.partitions[record.queueIndex]; index < limits[record.queueIndex] {
-			record.change.next.offset = int64(len(*queue) + 1)
-			*queue = append(*queue, record.change)
+		if index < limits[record.queueIndex] {
+			m.delayed[record.queueIndex] = append(m.delayed[record.queueIndex], record)
 		}
+	}
+}
+
+// flush writes the delayed records of a partition in batches, some of which the producer repeats.
+func (m *connectorModel) flush(queueIndex int) {
+	for batch := range slices.Chunk(m.delayed[queueIndex], 3) {
+		for _, record := range slices.Repeat(batch, 1+m.random.IntN(8)/7) {
+			record.change.next.offset = int64(len(m.partitions[queueIndex]) + 1)
+			m.partitions[queueIndex] = append(m.partitions[queueIndex], record)
+		}
+	}
+	m.delayed[queueIndex] = nil
+}
+
+// write is send and flush.
+func (m *connectorModel) write(minCount int) {
+	m.send(minCount)
+	for queueIndex := range m.delayed {
+		m.flush(queueIndex)
 	}
 }
 
@@ -146,13 +186,15 @@ type consumerModel struct {
 	positions sourcePositions
 	offsets   [logQueue + 1]int64
 
-	sequencer   *transactionSequencer
-	partitions  []*partition
-	unit        tableState
-	barrierTime time.Time
+	sequencer  *transactionSequencer
+	partitions []*partition
+	unit       tableState
 }
 
-func (c *consumerModel) restart(newestSnapshot uint64) {
+func (c *consumerModel) restart(newestSnapshot *manifest) {
+	if c.sequencer != nil {
+		c.sequencer.releaseSnapshot()
+	}
 	topics := make([]*topic, tableCount+1)
 	c.partitions = nil
 	for index, offset := range c.offsets {
@@ -172,7 +214,6 @@ func (c *consumerModel) restart(newestSnapshot uint64) {
 }
 
 func (c *consumerModel) listBarrier() {
-	c.barrierTime = c.barrierTime.Add(maxQuietStep)
 	for index, p := range c.partitions {
 		p.endOffset = int64(len(c.source.partitions[index]))
 	}
@@ -185,16 +226,25 @@ func (c *consumerModel) advance(canCrash bool) {
 	p := c.partitions[index]
 	switch unread := c.source.partitions[index][p.fetchedOffset:]; {
 	case canCrash && random.IntN(100) == 0:
-		c.restart(0)
+		c.restart(nil)
 	case random.IntN(4) == 0:
 		c.listBarrier()
+	case random.IntN(6) == 0:
+		scan := &c.sequencer.scan
+		for _, record := range c.source.partitions[logQueue][scan.endOffset:] {
+			scan.addNotification(record.notification, scan.endOffset, modelTables)
+			scan.endOffset++
+			if random.IntN(8) == 0 {
+				break
+			}
+		}
 	case len(unread) > 0:
-		changes := append([]change(nil), unread[:1+random.IntN(min(len(unread), 4))]...)
-		c.sequencer.observeChanges(changes)
-		p.push(changes)
+		for _, record := range unread[:1+random.IntN(min(len(unread), 4))] {
+			p.push([]change{record.change})
+		}
 	}
 	for {
-		switch next := c.sequencer.getNextStep(c.barrierTime); next.kind {
+		switch next := c.sequencer.getNextStep(); next.kind {
 		case waitStep:
 			return
 		case applyStep:
@@ -208,7 +258,7 @@ func (c *consumerModel) advance(canCrash bool) {
 				c.offsets[index] = p.consumed.offset
 			}
 		case restartStep:
-			c.restart(c.sequencer.newestSnapshot)
+			c.restart(new(c.sequencer.scan.newest))
 		case stopStep:
 			require.NoError(c.t, next.err)
 		}
@@ -221,9 +271,13 @@ func TestEachUnitIsOneCommitThroughRepetitionsLostEndsAndSnapshots(t *testing.T)
 			random := rand.New(rand.NewPCG(seed, 0))
 			source := &connectorModel{random: random, states: map[uint64]tableState{0: {}}}
 			consumer := &consumerModel{t: t, source: source, state: tableState{}}
-			consumer.restart(0)
+			consumer.restart(nil)
+			if seed%2 != 0 {
+				source.sequence = []outgoing{newNotification(notification{})}
+				source.write(1)
+				source.sequence = nil
+			}
 			for round := range 12 {
-				// The sequencer takes a snapshot for whole after a quiet period, so it is written before any later record.
 				if round == 0 && seed%2 == 0 || random.IntN(8) == 0 {
 					source.takeSnapshot()
 					if isInterrupted := random.IntN(2) == 0; isInterrupted {
@@ -231,8 +285,17 @@ func TestEachUnitIsOneCommitThroughRepetitionsLostEndsAndSnapshots(t *testing.T)
 						source.write(0)
 						source.takeSnapshot()
 					}
-					source.write(len(source.sequence))
+					// Any partitions lag behind any number of later transactions.
+					source.commit(0, true)
+					source.commit(0, true)
+					source.send(len(source.sequence))
 					source.sequence = nil
+					for _, queueIndex := range random.Perm(logQueue + 1) {
+						source.flush(queueIndex)
+						for range random.IntN(60) {
+							consumer.advance(true)
+						}
+					}
 				}
 				for range 1 + random.IntN(4) {
 					source.commit(random.IntN(6), true)

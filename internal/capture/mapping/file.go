@@ -1,10 +1,3 @@
-// Package mapping reads a mapping file and converts the rows of source tables to events. It does no network I/O.
-//
-// Invariants:
-//   - An item (feature row, node, edge, document or named vector) is a function of one source row, and a put carries the whole item.
-//   - Unless the table has on_invalid: omit, a row's keys depend only on its id columns and on whether a vector is NULL.
-//     An item with an invalid value is a mark under its own key, or under a surrogate id if the invalid value is in an id.
-//   - Errors and marks name the table, the column and the item's id, but no other value of the row.
 package mapping
 
 import (
@@ -60,6 +53,8 @@ type Table struct {
 	Topic locatedString `yaml:"topic"`
 	// KeyColumns are the columns in the key of a record without an envelope.
 	KeyColumns []string `yaml:"key"`
+	// HasFullReplicaIdentity states that a table of Debezium has REPLICA IDENTITY FULL, which not every record shows.
+	HasFullReplicaIdentity bool `yaml:"replica_identity_full"`
 
 	path  string
 	items []itemMapping

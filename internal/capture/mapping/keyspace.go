@@ -55,7 +55,7 @@ const anyTextPattern = `.*`
 // which ids had under a checkpoint of format 1.
 func (c Column) getIDPattern() string {
 	switch {
-	case c.Type.IsArray:
+	case c.Type.IsArray, c.IsSchemaless:
 		return anyTextPattern
 	case c.Type.Kind == Integer:
 		return `-?\d+`
@@ -127,6 +127,25 @@ func checkReservation(reserved *KeyMatcher, key Key, id *template) error {
 	}
 	cause := fmt.Errorf("id %q also fits the template of another mapping; give each its own prefix", key.ids[0])
 	return &invalidValueError{id.columns[0], cause}
+}
+
+// CheckDocumentReplacement returns an error if the templates of table can fit the ids of another table's documents or
+// vectors, which a replacement of table alone would delete.
+func (f *File) CheckDocumentReplacement(table *Table) error {
+	for _, other := range f.Tables {
+		for _, own := range table.items {
+			isCovered := func(item itemMapping) bool {
+				isSameKind := item.kind == own.kind && item.name == own.name && len(item.templates) == len(own.templates)
+				return isSameKind && strings.HasPrefix(item.templates[0].literals[0], own.templates[0].literals[0])
+			}
+			index := slices.IndexFunc(other.items, isCovered)
+			if other != table && index >= 0 && own.kind.getStore() == genpinv1.Store_STORE_DOCUMENT {
+				return table.Errorf("replacing %s could delete %s of table %s; give each a prefix that the other's does not begin with",
+					&own, &other.items[index], other)
+			}
+		}
+	}
+	return nil
 }
 
 func (s KeySpace) hasPriorityOver(other KeySpace) bool {
@@ -239,6 +258,27 @@ func GetPutKey(event *genpinv1.Event) Key {
 		return GetItemKey(change.MarkInvalid.Store, change.MarkInvalid.Item).GetStoredKey()
 	}
 	return Key{documentKind, "", [2]string{event.GetPutDocument().GetId()}}
+}
+
+// GetEventKey is GetPutKey for a delete too.
+func GetEventKey(event *genpinv1.Event) Key {
+	switch change := event.Change.(type) {
+	case *genpinv1.Event_DeleteFeatures:
+		return Key{featureKind, change.DeleteFeatures.Group, [2]string{change.DeleteFeatures.EntityId}}
+	case *genpinv1.Event_DeleteNode:
+		return Key{nodeKind, "", [2]string{change.DeleteNode.Id}}
+	case *genpinv1.Event_DeleteEdge:
+		return Key{edgeKind, change.DeleteEdge.Type, [2]string{change.DeleteEdge.SourceId, change.DeleteEdge.TargetId}}
+	case *genpinv1.Event_DeleteKey:
+		return Key{uniqueKeyKind, change.DeleteKey.Name, [2]string{change.DeleteKey.Value}}
+	case *genpinv1.Event_RetractDocument:
+		return Key{documentKind, "", [2]string{change.RetractDocument.Id}}
+	case *genpinv1.Event_RetractOwnDocument:
+		return Key{documentKind, "", [2]string{change.RetractOwnDocument.Id, change.RetractOwnDocument.OwnerId}}
+	case *genpinv1.Event_DeleteVector:
+		return Key{vectorKind, change.DeleteVector.Name, [2]string{change.DeleteVector.Id, change.DeleteVector.OwnerId}}
+	}
+	return GetPutKey(event)
 }
 
 // GetStoredKey returns k as GetPutKey does for the item's put.

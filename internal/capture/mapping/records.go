@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/schema"
@@ -80,6 +81,36 @@ func (b *Binding) AppendDeletes(events []*genpinv1.Event, keyRow []Value) []*gen
 		}
 	}
 	return events
+}
+
+// NamesEachItem reports whether keyRow, which may be nil, gives the ids of each item.
+func (b *Binding) NamesEachItem(keyRow []Value) bool {
+	return !slices.ContainsFunc(b.items, func(item *boundItem) bool {
+		key, err := b.getKey(item, keyRow)
+		return err != nil || !key.exists
+	})
+}
+
+// HasUnusableID reports whether values give an id that cannot be saved.
+func (b *Binding) HasUnusableID(values []Value) bool {
+	return slices.ContainsFunc(b.items, func(item *boundItem) bool {
+		key, err := b.getKey(item, values)
+		return err == nil && key.invalidErr != nil
+	})
+}
+
+// NewMark returns a mark for the record that origin names. key is what GetEventKey gives for one of the table's events.
+func (t *Table) NewMark(key Key, origin string, cause error) *genpinv1.Event {
+	for index := range t.items {
+		// Such a key lacks a node's type.
+		item := &t.items[index]
+		hasPrefix := strings.HasPrefix(key.ids[0], item.templates[0].literals[0])
+		if key.kind == nodeKind && item.kind == nodeKind && (key.name == "" || hasPrefix) {
+			key.name = item.name
+		}
+	}
+	item := boundItem{itemMapping: &itemMapping{kind: key.kind, name: key.name}}
+	return item.newMark(itemKey{ids: key.ids}, origin, &invalidValueError{column: "*", cause: cause})
 }
 
 // AppendMarks applies the table's on_invalid to a whole record, which origin names. keyRow has what is known of its

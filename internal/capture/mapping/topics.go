@@ -45,8 +45,10 @@ func (f *File) GetTopic(table *Table) string {
 // CheckForDatabase returns an error if f has a key that only a Kafka source takes.
 func (f *File) CheckForDatabase() error {
 	for _, table := range f.Tables {
-		if f.Format != "" || f.Debezium != nil || table.Topic.Value != "" || table.KeyColumns != nil {
-			return fmt.Errorf(`%s: format, debezium, topic and key are only for "genpin capture kafka"`, table.path)
+		if f.Format != "" || f.Debezium != nil || table.Topic.Value != "" || table.KeyColumns != nil ||
+			table.HasFullReplicaIdentity {
+			return fmt.Errorf(`%s: format, debezium, topic, key and replica_identity_full are only for "genpin capture kafka"`,
+				table.path)
 		}
 	}
 	return nil

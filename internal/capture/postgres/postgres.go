@@ -1,18 +1,3 @@
-// Package postgres is the capture source for a PostgreSQL database, which it follows through logical replication.
-//
-// Invariants:
-//   - The source is the server that the application's one endpoint leads to. A marker is reported only if, after its
-//     creation, new connections to the endpoint reached the server whose commits are saved.
-//   - After each of the stream's transactions, its items are what the mapping gives for one commit of the source.
-//     All state is in the checkpoint that is saved with the transaction, and in the replication slot.
-//   - The checkpoint has a version of each table's catalog rows. A commit is saved only after a probe that saw the
-//     commit has found the same versions, so nothing that the slot leaves out can precede it.
-//   - What the slot cannot deliver is copied. A copy is one transaction, together with the slot's changes to the other
-//     tables up to the copy's snapshot. An interrupted copy publishes nothing. It is continued, or its cause is found again.
-//   - The slot's name has the cluster's history id, so no other cluster uses it.
-//   - The slot is confirmed only up to an acknowledged checkpoint, on a server that has the last saved commit. A slot
-//     that capture has confirmed beyond the last saved commit, and beyond every position in an abandoned history, means
-//     the same history.
 package postgres
 
 import (

@@ -41,7 +41,7 @@ type Schema struct {
 	defaults map[string]string
 	// hasNestedConversion is true if a field or an element, at any depth, has a converter.
 	hasNestedConversion bool
-	// lacksPlaceholder is true for an array that Debezium sends as null when its value is unavailable.
+	// lacksPlaceholder is true for an array or a struct, which Debezium can send as null when its value is unavailable.
 	lacksPlaceholder bool
 }
 
@@ -58,8 +58,8 @@ func (s *Schema) HasDefaultValue(field Field) bool {
 	return s != nil && s.defaults[string(field.Name)] == string(field.Value)
 }
 
-// LacksPlaceholder reports whether Debezium sends null for an unavailable value of this type. s may be nil.
-func (s *Schema) LacksPlaceholder() bool { return s != nil && s.lacksPlaceholder }
+// LacksPlaceholder reports whether Debezium can send null for an unavailable value of this type. A nil s may be any type.
+func (s *Schema) LacksPlaceholder() bool { return s == nil || s.lacksPlaceholder }
 
 func (s *Schema) needsConversion() bool {
 	return s != nil && (s.convert != nil || s.hasNestedConversion)
@@ -71,15 +71,11 @@ func (s *Schema) addField(name string, field *Schema) {
 }
 
 func newStructSchema() *Schema {
-	return &Schema{kind: mapping.JSON, fields: map[string]*Schema{}, defaults: map[string]string{}}
+	return &Schema{kind: mapping.JSON, fields: map[string]*Schema{}, defaults: map[string]string{}, lacksPlaceholder: true}
 }
 
 func newArraySchema(element *Schema) *Schema {
-	hasPlaceholder := element == nil || element.kind == mapping.Text || element.kind == mapping.Integer
-	return &Schema{
-		kind: mapping.JSON, element: element, hasNestedConversion: element.needsConversion(),
-		lacksPlaceholder: !hasPlaceholder,
-	}
+	return &Schema{kind: mapping.JSON, element: element, hasNestedConversion: element.needsConversion(), lacksPlaceholder: true}
 }
 
 func newMapSchema(element *Schema) *Schema {

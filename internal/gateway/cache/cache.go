@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"github.com/bilmora/genpin/internal/arena"
-	"github.com/bilmora/genpin/internal/hashindex"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 )
@@ -36,6 +35,8 @@ type Entry struct {
 	ClientKey uint64
 	// HeldBytes is the size of the body if the client holds it, in which case Body is nil. Otherwise it is 0.
 	HeldBytes int
+	// NeedsRenewal is set if the client holds the body, and should move it to its current epoch.
+	NeedsRenewal bool
 }
 
 // GetBodySize returns the size of the body, wherever that is.
@@ -57,7 +58,7 @@ type Cache struct {
 	mutex        sync.RWMutex
 	budget, size int
 	seed         maphash.Seed
-	locations    hashindex.Table[bodyLocation]
+	locations    *locationTable
 	// segments[0] has the number firstSegment.
 	segments     []cacheSegment
 	firstSegment uint32
@@ -84,7 +85,7 @@ type cacheSegment struct {
 // New returns a cache that holds up to budget bytes.
 func New(budget int) *Cache {
 	return &Cache{
-		budget: budget, seed: maphash.MakeSeed(), locations: hashindex.New[bodyLocation](),
+		budget: budget, seed: maphash.MakeSeed(), locations: newLocationTable(),
 		bodyCollector: bodyCollector{newestGenerations: map[uint64]uint64{}},
 	}
 }

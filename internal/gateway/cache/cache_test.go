@@ -43,11 +43,11 @@ func TestCacheKeepsUsedBodiesWithinBudget(t *testing.T) {
 	require.Nil(t, getBody("hot", 2))
 	require.Nil(t, getBody("cold", 1))
 	requireBody(evicted, "cold", "used once")
-	require.Less(t, cache.locations.Len(), budget/1000)
+	require.Less(t, len(cache.locations.listLocations()), budget/1000)
 
 	large := strings.Repeat("y", 2*budget)
 	requireBody(addDocument("large", 1, large), "large", large)
-	require.Zero(t, cache.locations.Len())
+	require.Zero(t, len(cache.locations.listLocations()))
 }
 
 func TestCacheBelowOneSegmentKeepsBodies(t *testing.T) {

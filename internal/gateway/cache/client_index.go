@@ -17,7 +17,7 @@ const (
 )
 
 // clientRecord says that a body was sent to a client. From the highest bit it has 32 bits of the key, 16 of the body's
-// size and the lowest 16 of the client's epoch. 0 is unused.
+// size and the lowest 16 of the client's epoch. The size is 0 if the client has not kept the body. A record of 0 is unused.
 type clientRecord uint64
 
 func newClientRecord(key uint64, bodyBytes int, epoch uint32) clientRecord {
@@ -50,7 +50,8 @@ func (x *ClientIndex) getSet(key uint64) *[recordsPerSet]atomic.Uint64 {
 	return &x.sets[index]
 }
 
-// FindBodies sets the ClientKey of each entry, and the HeldBytes of those whose body the client holds.
+// FindBodies sets the ClientKey of each entry, and the HeldBytes and NeedsRenewal of those whose body the client holds.
+// Renewing the bodies in the older half of the epochs approximates LRU.
 func (x *ClientIndex) FindBodies(client *genpinv1.DocumentCache, entries []Entry) {
 	for i := range entries {
 		version := documentVersion{maphash.Bytes(x.seed, entries[i].ID), entries[i].Generation}
@@ -60,33 +61,44 @@ func (x *ClientIndex) FindBodies(client *genpinv1.DocumentCache, entries []Entry
 	if client.NeedsAllBodies {
 		return
 	}
+	middleEpoch := client.OldestEpoch + (client.Epoch-client.OldestEpoch+1)/2
 	for i := range entries {
 		key := entries[i].ClientKey
 		set := x.getSet(key)
 		for way := range set {
 			if record := clientRecord(set[way].Load()); record.hasKey(key) && !record.isBefore(client.OldestEpoch) {
 				entries[i].HeldBytes = record.getBodyBytes()
+				entries[i].NeedsRenewal = client.AcceptsRenewals && entries[i].HeldBytes > 0 && record.isBefore(middleEpoch)
 				break
 			}
 		}
 	}
 }
 
-// RecordBody notes that the client is sent the body of entry, unless it returns false: the client must not keep it then.
+// RecordBody notes that the client is sent the body of entry or its renewal, unless it returns false: the client must not keep it then.
+//
+// A client that has begun to evict keeps a body only from its second use within the client's range of epochs on. Rare bodies
+// would otherwise shorten that range until no gateway sees a popular one twice in it.
 func (x *ClientIndex) RecordBody(client *genpinv1.DocumentCache, entry *Entry) bool {
 	key := entry.ClientKey
-	if key == 0 || len(entry.Body) > MaxClientBodyBytes {
+	if key == 0 || entry.GetBodySize() > MaxClientBodyBytes {
 		return false
 	}
 	set := x.getSet(key)
 	// In a full set the victim varies with the epoch, so that two keys do not evict each other for ever.
 	victim := (key + uint64(client.Epoch)) % recordsPerSet
+	isKept := client.OldestEpoch == 0
 	for way := range set {
 		if record := clientRecord(set[way].Load()); record == 0 || record.hasKey(key) {
+			isKept = isKept || record != 0 && !record.isBefore(client.OldestEpoch)
 			victim = uint64(way)
 			break
 		}
 	}
-	set[victim].Store(uint64(newClientRecord(key, len(entry.Body), client.Epoch)))
-	return true
+	keptBytes := 0
+	if isKept {
+		keptBytes = entry.GetBodySize()
+	}
+	set[victim].Store(uint64(newClientRecord(key, keptBytes, client.Epoch)))
+	return isKept
 }

@@ -33,11 +33,11 @@ func TestCacheKeepsOnlyTheBodiesOfRetainedGenerations(t *testing.T) {
 			require.Less(t, cache.size, 3*(documentCount+retainedGenerations)*textBytes/2)
 		}
 		liveBytes := 0
-		for location := range cache.locations.Values() {
+		for _, location := range cache.locations.listLocations() {
 			liveBytes += int(location.end-location.start) + cacheEntryOverheadBytes
 		}
 		require.LessOrEqual(t, liveBytes+cache.deadBytes, cache.size)
-		require.LessOrEqual(t, len(cache.newestGenerations), cache.locations.Len())
+		require.LessOrEqual(t, len(cache.newestGenerations), len(cache.locations.listLocations()))
 		if budget < 1<<30 {
 			continue
 		}

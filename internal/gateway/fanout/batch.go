@@ -281,6 +281,7 @@ func (r *Router[T]) applyResult(q *query[T], h *host[T], result []byte, durable,
 		r.recordRefusal(q, h, encodedError, durable)
 	default:
 		q.isAnswered = true
+		r.remoteShare.recordAnswer(h.proximity, r.now)
 		r.handler.HandleResult(q.tag, result, q.getSource())
 	}
 }

@@ -78,36 +78,56 @@ func (r *Router[T]) AddLookup(tag T, id genpinv1.Store, generation uint64, looku
 // CanRunWalk reports whether the hosts of a start node accept AddWalk.
 func (r *Router[T]) CanRunWalk(startID []byte) bool {
 	g, _ := r.getStore(genpinv1.Store_STORE_GRAPH).locateKey(startID)
-	return g.canRunWalks
+	return g.findWalkGroup(r.now) != nil
 }
 
-// AddWalk adds an encoded HostWalk to an unsent batch.
+// AddWalk adds an encoded HostWalk to an unsent batch. It follows CanRunWalk at once.
 func (r *Router[T]) AddWalk(tag T, startID, walk []byte) {
 	g, shard := r.getStore(genpinv1.Store_STORE_GRAPH).locateKey(startID)
-	q := r.newQuery(tag, walkKind, g, shard)
+	q := r.newQuery(tag, walkKind, g.findWalkGroup(r.now), shard)
 	q.encoded = wire.AppendBytes(q.encoded, storewire.RequestWalks, walk)
 	r.submitQuery(q)
+}
+
+// GetSearchShare returns an upper bound of the share of the document shards that one query of AddSearch covers.
+func (r *Router[T]) GetSearchShare() float64 {
+	s := r.getStore(genpinv1.Store_STORE_DOCUMENT)
+	shardCount := 0
+	for _, g := range s.coveringGroups {
+		shardCount = max(shardCount, len(g.shards))
+	}
+	return float64(shardCount) / float64(len(s.routes))
 }
 
 // AddSearch adds an encoded SearchQuery without shards to an unsent batch. It returns the number of queries that cover
 // the document store, each of which has its own outcome.
 func (r *Router[T]) AddSearch(tag T, search []byte) (queryCount int) {
 	s := r.getStore(genpinv1.Store_STORE_DOCUMENT)
-	groups := s.groups
-	for _, g := range groups {
-		q := r.newQuery(tag, searchKind, g, int(g.shards[0]))
-		encoded, start := wire.BeginLargeField(q.encoded, storewire.RequestSearches)
-		encoded = append(encoded, search...)
-		encoded = wire.AppendPacked(encoded, storewire.SearchShards, g.shards)
-		if s.splitCount > 0 {
-			// The tag has two bytes.
-			encoded = protowire.AppendVarint(protowire.AppendTag(encoded, storewire.SearchSplitCount, protowire.VarintType), uint64(s.splitCount))
+	for index, covering := range s.coveringGroups {
+		groups := s.coveringGroups[index : index+1]
+		if covering.isBypassed(r.now) {
+			groups = covering.parts
 		}
-		wire.EndLargeField(encoded, start)
-		q.encoded = encoded
-		r.submitQuery(q)
+		for _, g := range groups {
+			q := r.newQuery(tag, searchKind, g, int(g.shards[0]))
+			q.encoded = appendSearch(q.encoded, search, g.shards, s.splitCount)
+			r.submitQuery(q)
+		}
+		queryCount += len(groups)
 	}
-	return len(groups)
+	return queryCount
+}
+
+func appendSearch(encoded, search []byte, shards []uint32, splitCount uint32) []byte {
+	encoded, start := wire.BeginLargeField(encoded, storewire.RequestSearches)
+	encoded = append(encoded, search...)
+	encoded = wire.AppendPacked(encoded, storewire.SearchShards, shards)
+	if splitCount > 0 {
+		// The tag has two bytes.
+		encoded = protowire.AppendVarint(protowire.AppendTag(encoded, storewire.SearchSplitCount, protowire.VarintType), uint64(splitCount))
+	}
+	wire.EndLargeField(encoded, start)
+	return encoded
 }
 
 func (r *Router[T]) newQuery(tag T, k kind, g *group[T], shard int) *query[T] {
@@ -188,8 +208,8 @@ func (r *Router[T]) continueQuery(q *query[T]) {
 		}
 		return
 	}
-	if q.group.isObsolete {
-		r.handler.HandleRouteChange(q.tag)
+	if q.group.canReroute() {
+		r.rerouteQuery(q)
 		return
 	}
 	failure := q.describeFailure(cmp.Or(q.linkFailure, errNoReplica))
@@ -315,8 +335,8 @@ func (r *Router[T]) hedgeQuery(q *query[T], age time.Duration) {
 	q.failedHosts = q.failedHosts[:0]
 	if r.assignQuery(q, age) != nil {
 		r.Statistics.HedgeCounts[q.group.store-1]++
-	} else if q.group.isObsolete && q.group.isStalled(r.checkedAt) {
-		r.handler.HandleRouteChange(q.tag)
+	} else if q.group.canReroute() && q.group.isStalled(r.checkedAt) {
+		r.rerouteQuery(q)
 		return
 	}
 	r.handler.HandleDelay(q.tag, Delay{Source: q.getSource(), Available: available, IsStalled: q.group.isStalled(r.checkedAt)})

@@ -52,7 +52,7 @@ type Handler[T Tag] interface {
 	HandleFailure(tag T, failure Failure)
 	// HandleDelay reports, repeatedly, that a query is overdue.
 	HandleDelay(tag T, delay Delay)
-	// HandleRouteChange reports that the query's hosts do not answer it, and that its shards have other routes by now.
+	// HandleRouteChange reports that the query's hosts do not answer it, and that its shards have other routes.
 	// It must end the tag, and may add the query again.
 	HandleRouteChange(tag T)
 }
@@ -122,6 +122,7 @@ type Router[T Tag] struct {
 	// site is the gateway's, or "". configuredSites has that of each host in the cluster file.
 	site            string
 	configuredSites map[string]string
+	remoteShare     remoteShare
 
 	freeQueries []*query[T]
 	freeBatches []*batch[T]

@@ -55,12 +55,13 @@ type replica[T Tag] struct {
 
 // group is a set of shards with equal routes, so one query can cover all of them on any replica.
 type group[T Tag] struct {
-	store    genpinv1.Store
-	shards   []uint32
-	replicas []replica[T]
-	// canRunWalks requires that every host holds several shards, which no store adapter does, and more than half of all.
-	// With fewer, a walk leaves the host so early that lookups cost less.
+	store       genpinv1.Store
+	shards      []uint32
+	replicas    []replica[T]
 	canRunWalks bool
+	// parts is set in a merged group, and merged in each of its parts.
+	parts  []*group[T]
+	merged *group[T]
 	// isObsolete is set once the routes have changed.
 	isObsolete bool
 	// Queries have been failing on all replicas from failingSince to lastFailureAt.
@@ -76,6 +77,8 @@ type store[T Tag] struct {
 	routes       [][]route[T]
 	groups       []*group[T]
 	groupByShard []*group[T]
+	// coveringGroups is groups, with each merged group instead of its parts.
+	coveringGroups []*group[T]
 	// queueDelay is the excess of the round trips over each host's shortest one.
 	queueDelay latency.Estimate
 	outages    outageTable
@@ -177,12 +180,18 @@ func (s *store[T]) buildGroups() {
 	s.groups = groups
 	s.groupByShard = make([]*group[T], len(s.routes))
 	for _, g := range groups {
-		hasSmallHost := slices.ContainsFunc(g.replicas, func(p replica[T]) bool { return shardCounts[p.host] <= max(len(s.routes)/2, 1) })
-		g.canRunWalks = s.canRunWalks && !hasSmallHost
+		g.canRunWalks = s.canRunWalksOn(g.replicas, shardCounts)
 		for _, shard := range g.shards {
 			s.groupByShard[shard] = g
 		}
 	}
+	s.mergeGroups(shardCounts)
+}
+
+// canRunWalksOn requires that every host holds several shards, which no store adapter does, and more than half of all.
+// With fewer, a walk leaves the host so early that lookups cost less.
+func (s *store[T]) canRunWalksOn(replicas []replica[T], shardCounts map[*host[T]]int) bool {
+	return s.canRunWalks && !slices.ContainsFunc(replicas, func(p replica[T]) bool { return shardCounts[p.host] <= max(len(s.routes)/2, 1) })
 }
 
 func (g *group[T]) hasReplicas(replicas []replica[T]) bool {

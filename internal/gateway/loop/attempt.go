@@ -173,6 +173,9 @@ func (t *task) AddWalk(query read.Query, startID, walk []byte) {
 	t.loop.router.AddWalk(t.newTag(query, genpinv1.Store_STORE_GRAPH), startID, walk)
 }
 
+// GetSearchShare implements read.Stores.
+func (t *task) GetSearchShare() float64 { return t.loop.router.GetSearchShare() }
+
 // AddSearch implements read.Stores.
 func (t *task) AddSearch(query read.Query, search []byte) (resultCount int) {
 	return t.loop.router.AddSearch(t.newTag(query, genpinv1.Store_STORE_DOCUMENT), search)

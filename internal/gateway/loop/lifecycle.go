@@ -255,6 +255,7 @@ func (l *Loop) finishRead(t *task, err *apierror.Error) {
 	}
 	r.Err = err
 	r.ShouldThrottle = r.ShouldThrottle || l.shouldThrottle(t)
+	r.ReadsOtherSites = l.router.ReadsOtherSites()
 	r.Span.End = l.now
 	owner := t.client.owner
 	l.removeTask(t)

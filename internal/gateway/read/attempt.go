@@ -53,6 +53,8 @@ type Stores interface {
 	AddLookup(query Query, store genpinv1.Store, lookup *storewire.Lookup)
 	CanRunWalk(startID []byte) bool
 	AddWalk(query Query, startID, walk []byte)
+	// GetSearchShare returns the largest share of the document shards that one result of a search covers.
+	GetSearchShare() float64
 	// AddSearch returns the number of results that together cover the store.
 	AddSearch(query Query, search []byte) (resultCount int)
 	// TryStartRound reports whether the walk of query may request about rowCount rows now. If not, it waits for Read.StartRound.
@@ -80,7 +82,7 @@ type Workspace struct {
 	subkeys        []string
 	walkLookup     storewire.Lookup
 	lookupResult   storewire.LookupResult
-	hitReaders     []storewire.HitReader
+	hitReaders     []resultReader
 	missingEntries []cache.Entry
 	message        []byte
 }

@@ -49,8 +49,11 @@ func (r *Read) appendDocument(destination []byte, entry *cache.Entry, score floa
 		destination, start := wire.BeginField(destination, fieldnumber.GetContextResponseDocuments)
 		destination = cache.AppendHeader(destination, entry.ID, entry.Generation)
 		destination = wire.AppendFixed32(destination, fieldnumber.DocumentScore, math.Float32bits(score))
-		destination = appendCacheAction(destination, genpinv1.CacheAction_CACHE_ACTION_LOAD)
-		return wire.EndField(destination, start)
+		action := genpinv1.CacheAction_CACHE_ACTION_LOAD
+		if entry.NeedsRenewal && r.factory.clientIndex.RecordBody(&r.clientCache, entry) {
+			action = genpinv1.CacheAction_CACHE_ACTION_RENEW
+		}
+		return wire.EndField(appendCacheAction(destination, action), start)
 	}
 	size := len(entry.Body) + scoreFieldBytes
 	action := genpinv1.CacheAction_CACHE_ACTION_UNSPECIFIED

@@ -39,6 +39,8 @@ type documents struct {
 	// results holds the encoded results of the searches, and resultEnds the end of each.
 	results    []byte
 	resultEnds []resultEnd
+	// hitLimit is the number of hits after which each of those results may end.
+	hitLimit int
 	// hits and entries describe the answer's documents in order. They alias results. Before combineRankings they have
 	// vectorHitCount hits of the vector ranking, and then those of the keyword ranking.
 	vectorHitCount int
@@ -115,12 +117,26 @@ func (r *Read) startDocuments() *apierror.Error {
 }
 
 func (r *Read) startSearch() {
-	query := &r.documentQuery
-	search := wire.AppendVarint(r.workspace.message[:0], storewire.SearchGeneration, r.Generation)
-	search = wire.AppendVarint(search, storewire.SearchK, uint64(query.K))
-	search = r.appendPredicate(r.appendFilters(search))
+	search := r.buildSearch()
 	if r.documents.ownerID != "" {
 		r.startOwnScans(search)
+	}
+	r.addSearches(search, estimateHitLimit(int(r.documentQuery.K), r.stores.GetSearchShare()))
+}
+
+// buildSearch returns the fields of the SearchQuery that say which documents match, in the workspace.
+func (r *Read) buildSearch() []byte {
+	search := wire.AppendVarint(r.workspace.message[:0], storewire.SearchGeneration, r.Generation)
+	return r.appendPredicate(r.appendFilters(search))
+}
+
+// addSearches completes the result of buildSearch for each ranking, and requests hitLimit hits from each part of the store.
+func (r *Read) addSearches(search []byte, hitLimit int) {
+	query := &r.documentQuery
+	r.documents.hitLimit = hitLimit
+	search = wire.AppendVarint(search, storewire.SearchK, uint64(query.K))
+	if hitLimit < int(query.K) {
+		search = wire.AppendVarint(search, storewire.SearchHitLimit, uint64(hitLimit))
 	}
 	if query.OmitText {
 		// Labels are about as small as ids. Through the cache, every gateway would fetch the text of every write.
@@ -204,10 +220,16 @@ func (r *Read) addSearchResult(ranking int, result []byte) *apierror.Error {
 	if r.pendingCounts[searchPart] > 0 {
 		return nil
 	}
-	isWellFormed := r.mergeHits(vectorRanking)
-	d.vectorHitCount = len(d.hits)
-	if !isWellFormed || !r.mergeHits(keywordRanking) {
-		return ErrProtocol
+	for _, merged := range [...]int{vectorRanking, keywordRanking} {
+		d.vectorHitCount = len(d.hits)
+		isComplete, err := r.mergeHits(merged)
+		if err != nil {
+			return err
+		}
+		if !isComplete {
+			r.repeatSearch()
+			return nil
+		}
 	}
 	// With own documents, the ranks are known only in Complete.
 	if r.isHybrid() && d.own == nil {
@@ -223,10 +245,17 @@ func (r *Read) addSearchResult(ranking int, result []byte) *apierror.Error {
 	return r.collectBodies()
 }
 
-// mergeHits appends the best k hits of a ranking's sorted results by rank score, in the order of their scores. It reports
-// whether the results are well-formed.
-func (r *Read) mergeHits(ranking int) bool {
+// resultReader is the position of a merge in one result.
+type resultReader struct {
+	storewire.HitReader
+	usedCount int
+}
+
+// mergeHits appends the best k hits of a ranking's sorted results by rank score, in the order of their scores. They are
+// not complete if the merge has needed a hit beyond the limit of a result.
+func (r *Read) mergeHits(ranking int) (isComplete bool, err *apierror.Error) {
 	d := &r.documents
+	k := int(r.documentQuery.K)
 	readers := r.workspace.hitReaders[:0]
 	start := 0
 	for _, end := range d.resultEnds {
@@ -236,14 +265,14 @@ func (r *Read) mergeHits(ranking int) bool {
 			continue
 		}
 		if reader.Next() {
-			readers = append(readers, reader)
+			readers = append(readers, resultReader{HitReader: reader})
 		} else if reader.IsMalformed {
-			return false
+			return false, ErrProtocol
 		}
 	}
 	r.workspace.hitReaders = readers
 	first := len(d.hits)
-	for len(readers) > 0 && len(d.hits)-first < int(r.documentQuery.K) {
+	for len(readers) > 0 && len(d.hits)-first < k {
 		best := &readers[0]
 		for i := 1; i < len(readers); i++ {
 			other := &readers[i]
@@ -251,17 +280,21 @@ func (r *Read) mergeHits(ranking int) bool {
 				best = other
 			}
 		}
-		d.insertHit(best, first)
+		d.insertHit(&best.HitReader, first)
+		best.usedCount++
 		if best.Next() {
 			continue
 		}
 		if best.IsMalformed {
-			return false
+			return false, ErrProtocol
+		}
+		if best.usedCount >= d.hitLimit && len(d.hits)-first < k {
+			return false, nil
 		}
 		*best = readers[len(readers)-1]
 		readers = readers[:len(readers)-1]
 	}
-	return true
+	return true, nil
 }
 
 // insertHit keeps the hits from first on ordered by descending score, then ascending id. Those of an exact search arrive

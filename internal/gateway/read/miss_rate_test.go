@@ -27,6 +27,8 @@ func (s *searchStores) AddSearch(query Query, search []byte) int {
 	return 1
 }
 
+func (s *searchStores) GetSearchShare() float64 { return 1 }
+
 func (s *searchStores) AddLookup(Query, genpinv1.Store, *storewire.Lookup) { s.lookupCount++ }
 
 func TestBodiesComeWithTheHitsOnlyWhileManyAreMissing(t *testing.T) {

@@ -94,6 +94,8 @@ type Header struct {
 	Span       Span
 	// ShouldThrottle is set if the caller has more than its share of an overloaded loop.
 	ShouldThrottle bool
+	// ReadsOtherSites is the router's as of the answer.
+	ReadsOtherSites bool
 	// StoreSpans are those of the last attempt, indexed like cluster.StoreKinds.
 	StoreSpans [fanout.StoreCount]Span
 }

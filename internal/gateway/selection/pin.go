@@ -241,7 +241,7 @@ func (t *Tracker) ExplainTimeout(pin *Pin, isAwaitingConfirmation bool) *apierro
 }
 
 func newClosedError() *apierror.Error {
-	return apierror.New(apierror.ClusterClosed, "the cluster is in its initial load; reads work once OpenCluster has been called")
+	return apierror.New(apierror.ClusterClosed, "the cluster is in its initial load; reads work after `genpin open` or OpenCluster")
 }
 
 func newUnpublishedError(generation, published uint64) *apierror.Error {

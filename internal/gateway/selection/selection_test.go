@@ -315,6 +315,17 @@ func TestStalenessOutlastsTheLatestConfirmationByTheGrantWindow(t *testing.T) {
 	require.True(t, tracker.GetGrant(&Pin{Lease: 10, ArrivedAt: 130 * second}, 10, 130*second).IsStalenessKnown)
 }
 
+func TestOvertakenConfirmationAnnouncesAnUnreportedSource(t *testing.T) {
+	tracker := newTestTracker()
+	tracker.ObservePublication(newPublication(21))
+	pin := &Pin{Lease: 20, ArrivedAt: 112 * second}
+	require.True(t, tracker.GetGrant(pin, 20, 112*second).IsStalenessKnown)
+	publication := newPublication(20)
+	publication.IsSourceUnreported = true
+	tracker.ObserveConfirmation(Confirmation{Publication: publication, NewestAt: 111 * second, FreshAt: Never, ReceivedAt: 111 * second})
+	require.False(t, tracker.GetGrant(pin, 20, 112*second).IsStalenessKnown)
+}
+
 func TestSlowDefaultReadGetsTheFullLease(t *testing.T) {
 	pin := &Pin{}
 	pin.Confirm(20)

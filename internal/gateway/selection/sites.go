@@ -26,5 +26,10 @@ func (t *Tracker) mayBeFailingOver(blocker *genpinv1.PublicationBlocker, now tim
 	if t.siteTiming == nil || blocker == nil || blocker.Stream != "" {
 		return false
 	}
-	return now-t.findRecord(math.MaxUint64).freshAt < t.siteTiming.GetLeaderTimeout()
+	since := t.findRecord(math.MaxUint64).freshAt
+	if since == Never {
+		// The lost site's clients start new loops, and a new leader confirms no staleness before it has read the head.
+		since = t.firstConfirmedAt
+	}
+	return now-since < t.siteTiming.GetLeaderTimeout()
 }

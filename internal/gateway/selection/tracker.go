@@ -63,6 +63,8 @@ type Tracker struct {
 	laggingHistory laggingHistory
 	// isUnconfirmed is set from ObserveConfirmationLoss to the next confirmation.
 	isUnconfirmed bool
+	// firstConfirmedAt is the NewestAt of the first confirmation of a generation, or Never.
+	firstConfirmedAt time.Duration
 	// publishedGenerations are those from the floor on that were announced as published, ascending.
 	publishedGenerations []uint64
 	// records ascend in every field.
@@ -74,7 +76,7 @@ type ShardProgressFunc func(store genpinv1.Store, shard int, generation uint64) 
 
 // NewTracker returns a Tracker that knows of no publication.
 func NewTracker(history *History, leaseTTL, grantWindow time.Duration, hasShardPassed ShardProgressFunc) *Tracker {
-	return &Tracker{history: history, leaseTTL: leaseTTL, grantWindow: grantWindow, hasShardPassed: hasShardPassed}
+	return &Tracker{history: history, leaseTTL: leaseTTL, grantWindow: grantWindow, hasShardPassed: hasShardPassed, firstConfirmedAt: Never}
 }
 
 // GetPublished returns the highest generation that is known to be published, or 0.
@@ -185,13 +187,17 @@ func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
 	if t.historyError != nil || generation == 0 {
 		return
 	}
+	if t.firstConfirmedAt == Never {
+		t.firstConfirmedAt = confirmation.NewestAt
+	}
 	// The verdict on the head changes while it has no successor. Unlike announcements, confirmations are ordered.
 	if generation == t.published {
 		t.laggingHistory = t.laggingHistory.addPublication(confirmation.Publication, t.floor)
 	}
 	t.sources.observeConfirmation(confirmation, generation, t.floor)
 	// A leader that confirms no staleness may not have read the head of the outbox, and so may lack the declaration too.
-	if confirmation.FreshAt == Never && t.mayLackDeclaration(confirmation.ReceivedAt) {
+	// ObservePublication ignores IsSourceUnreported if a later announcement has overtaken this confirmation.
+	if confirmation.FreshAt == Never && (t.mayLackDeclaration(confirmation.ReceivedAt) || confirmation.Publication.IsSourceUnreported) {
 		t.forgetFreshness()
 	}
 	latest := t.findRecord(math.MaxUint64)

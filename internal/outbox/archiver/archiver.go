@@ -133,7 +133,14 @@ func (a *Archiver) updateArchive(ctx context.Context) error {
 			return err
 		}
 	}
-	shouldWrite := func() bool { return isSelected || a.stall.isSubstituting(time.Now()) }
+	// A backlog can take minutes, in which another node may be selected and would upload the same.
+	selectionTime := time.Now()
+	shouldWrite := func() bool {
+		if time.Since(selectionTime) >= a.interval {
+			isSelected, selectionTime = a.isSelectedWriter(ctx), time.Now()
+		}
+		return isSelected || a.stall.isSubstituting(time.Now())
+	}
 	if !shouldWrite() {
 		a.isWriter.Store(false)
 		return nil

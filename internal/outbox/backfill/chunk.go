@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -20,6 +21,10 @@ import (
 
 // ChunkOrderTimeout is how long a chunk waits for its predecessors, which may be in concurrent calls.
 const ChunkOrderTimeout = 2 * time.Second
+
+// errDuplicateChunk makes a duplicate a refusal until it is confirmed. It proposes nothing, so only that confirmation
+// shows that its state is not that of a deposed leader.
+var errDuplicateChunk = errors.New("the chunk is already staged")
 
 // StageBackfillChunk implements AppendService.
 func (s *Service) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
@@ -77,6 +82,8 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 		if err = term.Propose(record, &encoder.Builder); err == nil {
 			s.config.RecordProposal(encoder)
 		}
+	} else if refusal == nil {
+		refusal = errDuplicateChunk
 	}
 	// The response uses only the records of the decision, because a later backfill may replace them before it is sent.
 	staged := term.GetBackfillRecord(chunk.Store, chunk.BeginGeneration)
@@ -85,7 +92,7 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 	if err == nil {
 		err = confirm(ctx)
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, errDuplicateChunk) {
 		return nil, err
 	}
 	s.config.Faults.Reach("outbox.before_chunk_acknowledgement")

@@ -8,10 +8,12 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/lineage"
+	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
 
@@ -67,7 +69,8 @@ func (a *alignedArchives) align(ctx context.Context, options *Options) error {
 	return nil
 }
 
-// skipLostWrites extends every archive to that of the set longest. Each transaction stays whole or absent.
+// skipLostWrites extends every archive toward that of the set longest. Each transaction and each replacement of a
+// feature group stays whole or absent.
 func (a *alignedArchives) skipLostWrites(ctx context.Context, longest int) error {
 	for set, segments := range a.archives {
 		if segments.GetEnd() == a.archives[longest].GetEnd() {
@@ -120,7 +123,7 @@ func (a *alignedArchives) truncateArchive(ctx context.Context, set int, last uin
 }
 
 // extendArchive continues the archive of set with empty generations, whose cuts it takes from the set longest.
-// Unless skipsWrites is set, it stops before the first in which a partition of set has advanced.
+// It stops before the first in which a partition of set has advanced or, with skipsWrites, that needs the skipped writes.
 func (a *alignedArchives) extendArchive(ctx context.Context, set, longest int, skipsWrites bool) error {
 	segments := a.archives[set]
 	chain := a.archives[longest].FindChain(segments.GetEnd())
@@ -135,12 +138,19 @@ func (a *alignedArchives) extendArchive(ctx context.Context, set, longest int, s
 	if err := a.addMissingTable(ctx, previous); err != nil {
 		return err
 	}
+	last := archive.GetLastCut(previous)
+	isDerivable := func(cut *outboxpb.Cut) bool {
+		if skipsWrites {
+			return set != 0 || !finishesIncompleteReplacement(last, cut)
+		}
+		return !a.hasSetAdvanced(set, last, cut)
+	}
 	for _, key := range chain {
 		other, err := a.readSegment(ctx, segmentID{longest, key})
 		if err != nil {
 			return err
 		}
-		previous = a.deriveEmptySegment(previous, other, skipsWrites)
+		previous = deriveEmptySegment(previous, other, isDerivable)
 		a.addSegment(previous)
 		if archive.GetLastCut(previous).GetGeneration() < key.Through {
 			break
@@ -149,10 +159,10 @@ func (a *alignedArchives) extendArchive(ctx context.Context, set, longest int, s
 	return nil
 }
 
-// deriveEmptySegment returns the successor of previous that has the cuts of other, a segment of another set. It may
-// have none.
-func (a *alignedArchives) deriveEmptySegment(
-	previous, other *outboxpb.ArchiveSegment, skipsWrites bool,
+// deriveEmptySegment returns the successor of previous that has the cuts of other, a segment of another set, up to
+// the first that isDerivable refuses. It may have none.
+func deriveEmptySegment(
+	previous, other *outboxpb.ArchiveSegment, isDerivable func(*outboxpb.Cut) bool,
 ) *outboxpb.ArchiveSegment {
 	last := archive.GetLastCut(previous)
 	segment := &outboxpb.ArchiveSegment{
@@ -162,13 +172,22 @@ func (a *alignedArchives) deriveEmptySegment(
 		if generation.Cut.Generation <= last.Generation {
 			continue
 		}
-		if !skipsWrites && a.hasSetAdvanced(int(previous.Set), last, generation.Cut) {
+		if !isDerivable(generation.Cut) {
 			break
 		}
 		segment.Generations = append(segment.Generations, &outboxpb.ArchivedGeneration{Cut: generation.Cut})
 	}
 	segment.Lineage = lineage.Lineage(other.Lineage).Truncate(archive.GetLastCut(segment).GetGeneration())
 	return segment
+}
+
+// finishesIncompleteReplacement reports whether cut has replaced a feature group by chunks that follow archived, the
+// last cut of set 0. Without them, the group would lose its old rows and have only some of the new ones.
+func finishesIncompleteReplacement(archived, cut *outboxpb.Cut) bool {
+	before := sequencer.FindBackfill(archived, genpinv1.Store_STORE_FEATURE)
+	after := sequencer.FindBackfill(cut, genpinv1.Store_STORE_FEATURE)
+	return after.GetReplacedGroup() != "" && after.Phase == genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED &&
+		(after.BeginGeneration != before.GetBeginGeneration() || after.AdmittedEventCount != before.AdmittedEventCount)
 }
 
 func (a *alignedArchives) hasSetAdvanced(set int, earlier, later *outboxpb.Cut) bool {

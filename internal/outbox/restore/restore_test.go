@@ -44,7 +44,9 @@ type lostCluster struct {
 	lineage lineage.Lineage
 	// span, if set, is a transaction of set 1 that these generations deliver.
 	span *genpinv1.CommitSpan
-	logs bytes.Buffer
+	// getBackfill, if set, returns the backfill of a generation's cut.
+	getBackfill func(generation uint64) *outboxpb.BackfillRecord
+	logs        bytes.Buffer
 }
 
 func newLostCluster(t *testing.T, setCount int, bucketURL string) *lostCluster {
@@ -78,6 +80,9 @@ func (c *lostCluster) newCut(generation uint64) *outboxpb.Cut {
 	if generation >= c.span.GetFirstGeneration() && generation < c.span.GetLastGeneration() {
 		cut.Span = c.span
 		cut.PartialEntry = &outboxpb.PartialEntry{Partition: 1}
+	}
+	if c.getBackfill != nil {
+		cut.Backfills = []*outboxpb.BackfillRecord{c.getBackfill(generation)}
 	}
 	return cut
 }
@@ -195,6 +200,32 @@ func TestKeptWritesExcludeAPartlyArchivedTransaction(t *testing.T) {
 	require.EqualValues(t, 8, manifest.SourceCut.Generation)
 	require.Equal(t, []uint64{1, 2}, c.listRestoredEvents(manifest, 1))
 	require.EqualValues(t, 3, manifest.Partitions[1].Streams[0].NextSequence)
+}
+
+func TestKeptWritesEndBeforeAReplacementThatLacksChunks(t *testing.T) {
+	const switchGeneration = 7
+	for _, test := range []struct{ lostSet, lastChunkGeneration, expectedGeneration int }{
+		{0, 4, switchGeneration - 1}, {0, 3, 8}, {1, 4, 8},
+	} {
+		c := newLostCluster(t, 2, "file://"+t.TempDir())
+		c.getBackfill = func(generation uint64) *outboxpb.BackfillRecord {
+			backfill := &outboxpb.BackfillRecord{
+				Store: genpinv1.Store_STORE_FEATURE, Name: "load", ReplacedGroup: "churn", BeginGeneration: 1,
+				AdmittedEventCount: min(generation, uint64(test.lastChunkGeneration)), Phase: genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN,
+			}
+			if generation >= switchGeneration {
+				backfill.Phase = genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED
+			}
+			return backfill
+		}
+		c.writeSegment(test.lostSet, 0, 3)
+		c.writeSegment(1-test.lostSet, 0, 5)
+		c.writeSegment(1-test.lostSet, 5, 8)
+
+		manifest := c.requireRestore(Options{KeepsLaterWrites: true})
+		require.EqualValues(t, test.expectedGeneration, manifest.SourceCut.Generation, "%+v", test)
+		require.EqualValues(t, 8-test.expectedGeneration, manifest.Discarded.GetEventCount(), "%+v", test)
+	}
 }
 
 func TestRestoreStopsAtMaxGeneration(t *testing.T) {

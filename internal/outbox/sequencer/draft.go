@@ -241,7 +241,8 @@ func (d *Draft) BeginBackfill(store genpinv1.Store, name, replacedGroup string) 
 			d.setBackfill(resumed)
 			return nil
 		}
-		return apierror.New(apierror.BackfillConflict, "name is %q, but the %s store has the open backfill %q with begin_generation %d",
+		return apierror.New(apierror.BackfillConflict, "name is %q, but the %s store has the open backfill %q with begin_generation %d; "+
+			"if its caller has abandoned it, run `genpin backfill --store %[2]s --name %[3]q --cancel`",
 			name, apierror.GetStoreName(store), current.Name, current.BeginGeneration).With(apierror.KeyStore, apierror.GetStoreName(store))
 	}
 	if replacedGroup != "" {

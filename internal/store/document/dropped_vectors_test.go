@@ -34,7 +34,14 @@ func TestDroppedVectorsLeaveTheSegments(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, flush.RemoveObsoleteFiles())
 	}
-	countComponents := func() (count int) {
+	// Each row has a component of its own, because a segment's dictionary repeats some rows.
+	var components []float32
+	addComponent := func() float32 {
+		components = append(components, component*float32(len(components)+1))
+		return components[len(components)-1]
+	}
+	countComponents := func() int {
+		isFound := map[float32]bool{}
 		names, err := fs.List(directory)
 		require.NoError(t, err)
 		for _, name := range names {
@@ -42,20 +49,24 @@ func TestDroppedVectorsLeaveTheSegments(t *testing.T) {
 			require.NoError(t, err)
 			contents, err := io.ReadAll(file)
 			require.NoError(t, err)
-			count += bytes.Count(contents, binary.LittleEndian.AppendUint32(nil, math.Float32bits(component)))
+			for _, planted := range components {
+				if bytes.Contains(mvcc.DecompressSegment(contents), binary.LittleEndian.AppendUint32(nil, math.Float32bits(planted))) {
+					isFound[planted] = true
+				}
+			}
 		}
-		return count
+		return len(isFound)
 	}
 
 	engine := mvcc.NewDiskEngine(pool, fs, directory)
 	store := index.NewDiskStore(engine)
 	require.NoError(t, store.SetSchema(buildSchema(0)))
 	require.NoError(t, store.FinishImport(0, 0))
-	document := encodeDocument(&genpinv1.StoredDocument{Text: "text", Vector: []float32{component, 0, 0, 0, 0, 1}})
 	digest := sha256.Sum256([]byte("text"))
-	stored, err := (&genpinv1.StoredVector{TextSha256: digest[:], Vector: []float32{component}}).MarshalVT()
-	require.NoError(t, err)
 	for _, ownerID := range []string{"", "ann"} {
+		document := encodeDocument(&genpinv1.StoredDocument{Text: "text", Vector: []float32{addComponent(), 0, 0, 0, 0, 1}})
+		stored, err := (&genpinv1.StoredVector{TextSha256: digest[:], Vector: []float32{addComponent()}}).MarshalVT()
+		require.NoError(t, err)
 		for name, value := range map[string][]byte{"": document, "old": stored} {
 			row := storewire.DocumentRow{ID: "a", OwnerID: ownerID, VectorName: name}
 			_, err := store.Apply(1, mvcc.Mutation{Key: row.AppendKey(nil), Subkey: row.AppendSubkey(nil), Value: value})

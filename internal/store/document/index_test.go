@@ -139,6 +139,19 @@ func TestShardServesWhileOthersAreReplaced(t *testing.T) {
 	}
 }
 
+func TestHitLimitShortensTheResult(t *testing.T) {
+	store := openStore(t, NewIndex(Options{}), testSchema)
+	putScored(t, store, 1, "a", 9, "text")
+	putScored(t, store, 1, "b", 8, "text")
+	putScored(t, store, 1, "c", 7, "text")
+	for hitLimit, expected := range []string{"a b", "a", "a b", "a b"} {
+		request := newQuery(1, 2)
+		request.HitLimit = uint32(hitLimit)
+		require.Equal(t, expected, formatHits(t, searchStores(request, store)), "hit_limit %d", hitLimit)
+		require.EqualValues(t, 2, request.K)
+	}
+}
+
 func TestValueRules(t *testing.T) {
 	for _, keepsBodiesInEngine := range []bool{false, true} {
 		store := openStore(t, NewIndex(Options{KeepsBodiesInEngine: keepsBodiesInEngine}), testSchema)

@@ -12,7 +12,7 @@ import (
 // searchKeywords answers a query that has a text. It follows p.begin.
 func (p *pendingSearch) searchKeywords(stores []*Store) {
 	result := p.result
-	query := keyword.Query{Generation: p.request.Generation, K: int(p.request.K), Filters: p.filters, Predicate: p.program}
+	query := keyword.Query{Generation: p.request.Generation, K: getHitLimit(p.request), Filters: p.filters, Predicate: p.program}
 	var statistics *keyword.Statistics
 	for _, store := range stores {
 		k := store.keywords.Load()

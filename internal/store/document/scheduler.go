@@ -14,10 +14,9 @@ import (
 const (
 	// maxPassQueries bounds the queries of a pass, and so its memory and duration.
 	maxPassQueries = 128
-	// The queue is divided into passes of about passDuration of work, and of at least minPassQueries queries or an
-	// efficient batch. Each pass may cost a wake-up, and makes its own reads of the shared tables.
-	passDuration   = 250 * time.Microsecond
-	minPassQueries = 3
+	// The queue is divided into passes of about passDuration of work, and of at least an efficient batch. Each pass may
+	// cost a wake-up, and makes its own reads of the shared tables.
+	passDuration = 300 * time.Microsecond
 	// maxQuickDuration is the longest search that may run on the goroutine that receives further requests. A longer
 	// one would make them queue.
 	maxQuickDuration = 150 * time.Microsecond
@@ -142,7 +141,7 @@ func (s *scheduler) countPassesLocked() int {
 		return 0
 	}
 	work := time.Duration(s.queuedCount) * s.queryDuration
-	count := min(int((work+passDuration/2)/passDuration), s.queuedCount/max(batchSize, minPassQueries), s.coreCount)
+	count := min(int((work+passDuration/2)/passDuration), s.queuedCount/batchSize, s.coreCount)
 	return max(count, (s.queuedCount+maxPassQueries-1)/maxPassQueries)
 }
 

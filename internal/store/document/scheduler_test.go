@@ -139,6 +139,25 @@ func TestWaitingCallGetsEveryCoreThatBecomesIdle(t *testing.T) {
 	require.Equal(t, echoGenerations(queries), results)
 }
 
+func TestEachSlowQueryOfACallGetsAnIdleCore(t *testing.T) {
+	const queryCount = 4
+	proceed := make(chan struct{})
+	passSizes := make(chan int, queryCount)
+	s := startScheduler(t, queryCount, fakeSearcher{search: func(queries []vector.Query, _ vector.Parallelizer) []vector.Result {
+		passSizes <- len(queries)
+		<-proceed
+		return echoGenerations(queries)
+	}, getBatchSize: func() int { return 1 }})
+	s.queryDuration = passDuration
+	var caller sync.WaitGroup
+	defer caller.Wait()
+	defer close(proceed)
+	caller.Go(func() { s.search(make([]vector.Query, queryCount), false) })
+	for range queryCount {
+		require.Equal(t, 1, <-passSizes)
+	}
+}
+
 func TestHeavyCallsDelayNoOtherCall(t *testing.T) {
 	started, proceed := make(chan struct{}), make(chan struct{})
 	s := startScheduler(t, 1, fakeSearcher{search: func(queries []vector.Query, _ vector.Parallelizer) []vector.Result {

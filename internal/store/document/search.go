@@ -181,7 +181,7 @@ func (x *Index) runSearches(searches []*pendingSearch) {
 	for i, search := range searches {
 		request := search.request
 		queries[i] = vector.Query{
-			Generation: request.Generation, Vector: request.Vector, K: int(request.K),
+			Generation: request.Generation, Vector: request.Vector, K: getHitLimit(request),
 			Filters: search.filters, Predicate: search.program, Shards: search.shards, Buffer: &search.found,
 			Approximate: search.ranking.approximate, Effort: search.ranking.effort,
 		}
@@ -195,6 +195,11 @@ func (x *Index) runSearches(searches []*pendingSearch) {
 	for i, found := range searches[0].space.scheduler.search(queries, isHeavy) {
 		searches[i].finish(found, x.options.KeepsBodiesInEngine)
 	}
+}
+
+// getHitLimit returns the number of hits to find. The samples keep request.K, for which the recall is declared.
+func getHitLimit(request *genpinv1.SearchQuery) int {
+	return int(min(request.K, cmp.Or(request.HitLimit, request.K)))
 }
 
 // buildValueRule returns the rule that selects the hits with a value.

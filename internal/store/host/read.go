@@ -152,6 +152,10 @@ func (c *readStream) dispatchBatch(batch *readBatch) {
 		defer c.running.Done()
 		defer releaseCapacity()
 		c.waitForGeneration(batch.newestGeneration)
+		// Point reads beside searches are for bodies, which are the last round of their reads.
+		if batch.acceptsParts && len(batch.subkeys) > 0 && len(batch.searches) > 0 {
+			c.answerBeforeSearches(batch)
+		}
 		if isQuick || !c.answerFromMemory(batch) {
 			c.sendResponse(batch, nil)
 		}
@@ -182,10 +186,26 @@ func (h *Host) waitForGeneration(generation uint64) {
 	}
 }
 
+// answerBeforeSearches answers the queries of batch that are no searches and do not need the disk, and removes them.
+func (c *readStream) answerBeforeSearches(batch *readBatch) {
+	searches := batch.searches
+	batch.searches = nil
+	batch.attempt.canWait = false
+	buffer := c.buildResponse(batch, nil)
+	canAnswer := batch.canAnswerInPart()
+	batch.searches = searches
+	if canAnswer {
+		*buffer = batch.takePostponed(*buffer, len(searches))
+		c.sendBuffer(buffer)
+	} else {
+		direct.BufferPool.Put(buffer)
+	}
+}
+
 // answerFromMemory answers batch and releases it, unless some of its queries need the disk. It leaves at least those in
 // batch then.
 func (c *readStream) answerFromMemory(batch *readBatch) (isAnswered bool) {
-	batch.attempt.session.IsNonBlocking = true
+	batch.attempt.canWait = false
 	buffer := c.buildResponse(batch, nil)
 	postponedCount := batch.attempt.getPostponedCount()
 	c.hasMissed.Store(postponedCount > 0)
@@ -196,7 +216,7 @@ func (c *readStream) answerFromMemory(batch *readBatch) (isAnswered bool) {
 	}
 	c.metrics.postponedQueries.Add(float64(postponedCount))
 	if batch.canAnswerInPart() {
-		*buffer = batch.takePostponed(*buffer)
+		*buffer = batch.takePostponed(*buffer, 0)
 		c.sendBuffer(buffer)
 	} else {
 		direct.BufferPool.Put(buffer)
@@ -206,7 +226,7 @@ func (c *readStream) answerFromMemory(batch *readBatch) (isAnswered bool) {
 
 // sendResponse answers batch and releases it. If refusal is not nil, every query fails with it.
 func (c *readStream) sendResponse(batch *readBatch, refusal *apierror.Error) {
-	batch.attempt.session.IsNonBlocking = false
+	batch.attempt.canWait = refusal == nil
 	buffer := c.buildResponse(batch, refusal)
 	batch.releaseToPool()
 	c.sendBuffer(buffer)

@@ -87,6 +87,9 @@ type readAttempt struct {
 
 	// session outlasts the attempt, so the next one of the batch reads the blocks that this one has missed, all at once.
 	session mvcc.DiskSession
+	// canWait lets the attempt wait for the disk, which it has done waitCount times in LoadMissedBlocks.
+	canWait   bool
+	waitCount int
 	// postponedLookups and postponedWalks are the indexes of the queries that have no result because they need the disk.
 	postponedLookups, postponedWalks []int
 
@@ -131,6 +134,7 @@ func (a *readAttempt) begin(h *Host, batch *readBatch, refusal *apierror.Error) 
 	a.schemas = a.schemas[:0]
 	a.postponedLookups = a.postponedLookups[:0]
 	a.postponedWalks = nil
+	a.resetWaits()
 	isAnyReadable := false
 	for _, held := range a.table.held {
 		access := &a.shards[a.table.getIndex(held)]
@@ -245,6 +249,7 @@ func (a *readAttempt) readLookups(ctx context.Context, lookups []storekit.Lookup
 		a.scatterLookups(ctx, lookups, results)
 		return
 	}
+	a.preloadLookups(lookups, results)
 	prefetchedEnd := 0
 	for start := 0; start < len(lookups); {
 		shardIndex := a.lookupShards[start]

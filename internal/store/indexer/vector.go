@@ -108,7 +108,11 @@ func (c *controller) calibrate(
 			filterGroups = append(filterGroups, curvesByGroup[index])
 		}
 	}
-	calibration := definition.Calibrate(curves, filterGroups, targetRecall, vector.MaxEffort, previous)
+	chooseEfforts := definition.Calibrate
+	if queryCount < definition.QuerySampleSize {
+		chooseEfforts = definition.CheckCalibration
+	}
+	calibration := chooseEfforts(curves, filterGroups, targetRecall, vector.MaxEffort, previous)
 	calibration.Generation = input.topology.publishedGeneration
 	calibration.RowCount = input.index.RowCount
 	calibration.NewRowShare = newRowShare

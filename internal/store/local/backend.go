@@ -170,6 +170,7 @@ func (b *Backend) Close() error {
 	if data == nil {
 		return nil
 	}
+	data.stopWarmUp()
 	data.stopFlush()
 	if data.diskEngine != nil {
 		b.damage = data.diskEngine.GetDamage()

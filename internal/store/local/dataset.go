@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/mvcc"
@@ -24,6 +25,9 @@ type dataset struct {
 	// diskEngine is engine, or holds the rows of documents. It is nil for the memory engine.
 	diskEngine *mvcc.DiskEngine
 	flushes    flushSchedule
+	// cancelWarmUp is nil unless beginServing has started a goroutine of warmingUp.
+	cancelWarmUp context.CancelFunc
+	warmingUp    sync.WaitGroup
 	// group is a buffer of applyMutations.
 	group     []storekit.Mutation
 	preloader preloader

@@ -71,6 +71,8 @@ type Disk struct {
 	replayCost atomic.Int64
 	// flushPermits has an element for each flush that runs without being urgent.
 	flushPermits chan struct{}
+	// warmUpPermit has an element while a shard runs a step of mvcc.DiskEngine.WarmCache.
+	warmUpPermit chan struct{}
 
 	// loadMutex serializes loads, and guards Backend.hasBeenLoaded and Backend.earlyLoad.
 	loadMutex wait.Mutex
@@ -87,6 +89,7 @@ func Open(options Options) (*Disk, error) {
 		backends: map[uint32]*Backend{},
 
 		flushPermits: newFlushPermits(),
+		warmUpPermit: make(chan struct{}, 1),
 	}
 	d.loadErasedGeneration()
 	if err := d.migrateFormat1(); err != nil {

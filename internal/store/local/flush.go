@@ -120,6 +120,7 @@ func (b *Backend) needsIdleFlush() bool {
 		return false
 	}
 	data.flushes.checkedAt = time.Now()
+	b.limitGarbage()
 	info := b.getCheckpoint()
 	isWanted := d.admission.isRoundRequested.Load() || time.Since(info.time) >= d.options.Checkpoint.Interval
 	hasLog := d.log.getEnd().position > info.mark.position
@@ -129,8 +130,14 @@ func (b *Backend) needsIdleFlush() bool {
 	return !info.isManifest || (isWanted && hasLog) || isErasureDue || data.diskEngine.CanFreeSpace()
 }
 
+// limitGarbage keeps the garbage of all shards below the free space, so that it does not fill a disk that the data fits.
+func (b *Backend) limitGarbage() {
+	b.data.diskEngine.LimitGarbage(b.disk.getAvailableBytes() / int64(max(len(b.disk.listBackends()), 1)))
+}
+
 func (b *Backend) startFlush() {
 	d := b.disk
+	b.limitGarbage()
 	ctx, cancel := context.WithCancel(context.Background())
 	running := &runningFlush{
 		cancel: cancel, urgent: make(chan struct{}), lacksSpace: make(chan struct{}, 1), done: make(chan struct{}),

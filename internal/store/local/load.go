@@ -112,8 +112,7 @@ func (l *loadResult) finish(ctx context.Context) {
 		l.err = fmt.Errorf("%w: the checkpoint continues at log position %016x, but the log ends at %016x",
 			storekit.ErrCorrupt, uint64(l.checkpoint.mark.position), uint64(end.position))
 	default:
-		b.data.prepareSearches(ctx)
-		b.readable.Store(b.data)
+		b.beginServing(ctx)
 	}
 }
 

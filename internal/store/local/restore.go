@@ -16,8 +16,7 @@ func (b *Backend) Restore(ctx context.Context, state *genpinv1.ReplicaState, rea
 	if err := b.restoreData(ctx, state, readChunk); err != nil {
 		return errors.Join(classifyError(err), b.Close())
 	}
-	b.data.prepareSearches(ctx)
-	b.readable.Store(b.data)
+	b.beginServing(ctx)
 	return nil
 }
 

@@ -5,6 +5,13 @@
 //   - The state row and the versions change in one transaction.
 //   - Every commit and read checks the state row in its own transaction. A database that went back in time, after a
 //     failover or a restore from an old copy, therefore causes an error and a reload, never a wrong answer.
+//
+// A host uses up to 8 connections for writing and 8 for reading, which pool_max_conns in the URL changes, and one more for
+// each backup or restore. It refuses a pooler or proxy that drops its startup parameters.
+//
+// A shard is in the schema genpin_<node>_shard_<N>, or genpin_<node> if it was the node's only one at its first start. A name
+// above 63 bytes is shortened with a hash. An existing schema must belong to the role, to one that it is a member of, or to
+// a superuser, because its owner could otherwise run code as the role.
 package postgres
 
 import (

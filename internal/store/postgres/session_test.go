@@ -24,6 +24,7 @@ const checkSessionSQL = `
 	CREATE TRIGGER check_session BEFORE UPDATE ON genpin_graph.state FOR EACH ROW EXECUTE FUNCTION public.check_session()`
 
 func TestEventTriggerCannotChangeTheSession(t *testing.T) {
+	postgrestest.RequireVersion(t, 17) // For login triggers and transaction_timeout.
 	t.Parallel()
 	for _, event := range []string{"login", "ddl_command_start", "ddl_command_end"} {
 		for name, statements := range map[string]string{

@@ -45,6 +45,8 @@ type backupSchedule struct {
 	// due one interval after it, because attemptedAt restarts with the process and with each move.
 	inheritedTime time.Time
 	wasWriter     bool
+	// wasClosed is set if the previous check found the cluster in its initial load.
+	wasClosed bool
 }
 
 func (s *backupSchedule) isDue(interval time.Duration) bool {
@@ -55,6 +57,15 @@ func (s *backupSchedule) isDue(interval time.Duration) bool {
 // reads all at once.
 func newBackupSchedule(identity *genpinv1.ShardIdentity) backupSchedule {
 	return backupSchedule{attemptedAt: time.Now(), jitter: float64(identity.Shard+1) / float64(identity.ShardCount)}
+}
+
+// observeLoad begins the schedule again at the end of the initial load, because a backup from within that may have almost none of it.
+func (s *backupSchedule) observeLoad(identity *genpinv1.ShardIdentity, isClosed bool) {
+	if s.wasClosed && !isClosed {
+		first := newBackupSchedule(identity)
+		s.attemptedAt, s.jitter = first.attemptedAt, first.jitter
+	}
+	s.wasClosed = isClosed
 }
 
 func (s *Shard) isBackupWriter(current *View) bool {
@@ -78,6 +89,7 @@ func (s *Shard) GetBackupFailureCount() uint64 { return s.backupFailureCount.Loa
 func (s *Shard) UpdateBackups(hostBytes uint64) {
 	schedule := &s.backupSchedule
 	current := s.GetView()
+	schedule.observeLoad(s.Identity, current.Generation > 0 && current.Control.GetOpenGeneration() == 0)
 	wasWriter := schedule.wasWriter
 	schedule.wasWriter = s.isBackupWriter(current)
 	if !schedule.wasWriter {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/lineage"
@@ -43,6 +44,9 @@ func IsDiscarded(err error) bool { return errors.As(err, new(DiscardedError)) }
 
 // errRestoreInterrupted reports that a restore failed after the replica had stopped serving its data.
 var errRestoreInterrupted = errors.New("the restore was interrupted")
+
+// errPeerBusy reports that a peer has the data, and can send it once another transfer has ended.
+var errPeerBusy = errors.New("a peer is busy with other transfers")
 
 // Run loads, restores and follows until ctx ends, which is not an error. It does not close the backend.
 func (s *Shard) Run(ctx context.Context) error {
@@ -100,7 +104,14 @@ func (s *Shard) loadAndFollow(ctx context.Context) error {
 	}
 	if state.Generation == 0 && s.GetView().Lifetime == nil {
 		s.waitForHistory(ctx)
-		if _, err := s.restoreData(ctx, state); errors.Is(err, errRestoreInterrupted) {
+		_, err := s.restoreData(ctx, state)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if err != nil && s.directive.Load().PublishedGeneration > 0 {
+			s.logger.Info("replaying the outbox from its start, because no peer or backup could be copied", "error", err)
+		}
+		if errors.Is(err, errRestoreInterrupted) {
 			// The outbox may still have everything, so the failed sources are not tried again first.
 			if state, err = s.loadData(ctx); err != nil {
 				return err
@@ -156,9 +167,34 @@ func (s *Shard) waitForHistory(ctx context.Context) {
 // restoreData replaces state by a newer checkpoint of a peer or, failing that, of a backup, and starts serving it.
 // Otherwise it returns the failures of all sources, which may be none.
 //
+// It waits for a busy peer, because a backup or the outbox can leave hours of log to replay. That peer ends any transfer that stalls.
+func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (isRestored bool, err error) {
+	// The caller must reload the backend after an interrupted attempt, unless a later one succeeds.
+	var interruption error
+	for isWaiting := false; ; isWaiting = true {
+		if isRestored, err = s.trySources(ctx, state); isRestored {
+			return true, nil
+		}
+		if !errors.Is(err, errPeerBusy) {
+			return false, errors.Join(err, interruption)
+		}
+		if errors.Is(err, errRestoreInterrupted) {
+			interruption = errRestoreInterrupted
+		}
+		if !isWaiting {
+			s.logger.Info("waiting for a peer", "error", err)
+		}
+		if err := wait.Sleep(ctx, recoveryRetryDelay); err != nil {
+			return false, err
+		}
+	}
+}
+
+// trySources is one attempt of restoreData.
+//
 // A peer whose disk cannot spool a slow transfer ends it rather than pause, and with that hold back publication. Only
 // if all sources have failed does the next call let a peer pause, and it then tries the backups first.
-func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (isRestored bool, err error) {
+func (s *Shard) trySources(ctx context.Context, state *genpinv1.ReplicaState) (isRestored bool, err error) {
 	request := &genpinv1.FetchCheckpointRequest{
 		HistoryId: cmp.Or(state.HistoryId, s.directive.Load().HistoryId), AfterGeneration: state.Generation,
 		Shard: &s.Identity.Shard, SplitCount: s.ID.SplitCount, HasOtherSource: !s.lacksOtherSource,
@@ -171,11 +207,13 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 	}
 	defer s.environment.RestorePermits.Release(1)
 	var failures []error
+	isPeerBusy := false
 	trySource := func(kind, name string, timeout time.Duration, open sourceOpener) bool {
 		startedAt := time.Now()
 		err := s.restoreFrom(ctx, request, timeout, open)
 		if err != nil {
 			failures = append(failures, fmt.Errorf("%s %s: %w", kind, name, err))
+			isPeerBusy = isPeerBusy || apierror.GetReason(err) == apierror.Overloaded
 			if errors.Is(err, errRestoreInterrupted) || errors.Is(err, storekit.ErrCorrupt) || IsDiscarded(err) {
 				s.logger.Warn("restore failed", kind, name, "error", err)
 			}
@@ -207,11 +245,14 @@ func (s *Shard) restoreData(ctx context.Context, state *genpinv1.ReplicaState) (
 		})
 	}
 	if request.HasOtherSource {
-		isRestored = tryPeers() || tryBackups()
+		isRestored = tryPeers() || !isPeerBusy && tryBackups()
 	} else {
 		isRestored = tryBackups() || tryPeers()
 	}
 	if !isRestored {
+		if isPeerBusy {
+			failures = append(failures, errPeerBusy)
+		}
 		return false, errors.Join(failures...)
 	}
 	s.lacksOtherSource = false

@@ -15,11 +15,6 @@ const maxConcurrentTransfers = 2
 
 // SendCheckpoint answers a FetchCheckpoint call for the shard.
 func (s *Shard) SendCheckpoint(request *genpinv1.FetchCheckpointRequest, stream genpinv1.CheckpointService_FetchCheckpointServer) error {
-	releaseSlot := sync.OnceFunc(func() { s.transferCount.Add(-1) })
-	defer releaseSlot()
-	if s.transferCount.Add(1) > maxConcurrentTransfers {
-		return apierror.New(apierror.Overloaded, "%d transfers of shard %d are in progress", maxConcurrentTransfers, s.Identity.Shard)
-	}
 	current := s.GetView()
 	if err := s.CheckReadable(current); err != nil {
 		return err
@@ -29,6 +24,12 @@ func (s *Shard) SendCheckpoint(request *genpinv1.FetchCheckpointRequest, stream 
 	}
 	if current.HistoryId != request.HistoryId {
 		return apierror.New(apierror.HistoryMismatch, "history_id is %016x, but the replica holds history %016x", request.HistoryId, current.HistoryId)
+	}
+	// This check is the last, because it makes the caller wait for this replica.
+	releaseSlot := sync.OnceFunc(func() { s.transferCount.Add(-1) })
+	defer releaseSlot()
+	if s.transferCount.Add(1) > maxConcurrentTransfers {
+		return apierror.New(apierror.Overloaded, "%d transfers of shard %d are in progress", maxConcurrentTransfers, s.Identity.Shard)
 	}
 	// A transfer to a caller that has no other source must complete even on a full disk.
 	policy := retainOnSpoolFailure

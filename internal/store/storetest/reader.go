@@ -2,7 +2,9 @@ package storetest
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -36,7 +38,8 @@ func (r *Reader) SendRequest(request *genpinv1.StoreReadRequest) (*genpinv1.Stor
 	if err != nil {
 		return nil, err
 	}
-	if err := stream.Send(request); err != nil {
+	// After io.EOF, Recv returns the cause.
+	if err := stream.Send(request); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	return stream.Recv()

@@ -19,6 +19,7 @@ const (
 	ContextRequestTimeoutMs                = 2
 	ContextRequestTraceparent              = 4
 	ContextResultBatchIsOverloaded         = 2
+	ContextResultBatchReadsOtherSites      = 3
 	ContextResultBatchResults              = 1
 	ContextResultError                     = 3
 	ContextResultID                        = 1

@@ -52,7 +52,7 @@ class _Reader:
 
 
 class AsyncClient(BaseClient, _Reader):
-    """A client of one cluster, which fails over between its gateways."""
+    """A client of one cluster, which fails over between its gateways. On Windows it needs a SelectorEventLoop."""
 
     def _reset_connections(self) -> None:
         self._driver_by_loop: dict[asyncio.AbstractEventLoop, LoopDriver] = {}

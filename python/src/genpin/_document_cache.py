@@ -49,6 +49,7 @@ class DocumentCache:
     """The texts, labels and properties of recent search results, within limit_bytes. With 0 it keeps nothing.
 
     It changes no answer. Threads, event loops and clients of different clusters can share it.
+    A body that has not been received for an hour is removed by the next search.
     """
 
     def __init__(self, limit_bytes: int = DEFAULT_LIMIT_BYTES):

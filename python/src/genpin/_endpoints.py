@@ -29,6 +29,8 @@ class Endpoint:
         self.round_trip = 0.0
         self.distance = 0.0
         """By how much the round trip to its site exceeds that to the nearest site."""
+        self.reads_other_sites = False
+        """That of its latest response. Such a gateway is used only if there is no other."""
         self.is_bridged = False
         """Whether the last connection used gRPC."""
         self.expired_upload_count = 0
@@ -42,7 +44,7 @@ class Endpoint:
 
     def has_answered_while_avoided(self) -> bool:
         """Whether an avoided server was only late. That is no reason to go to another site."""
-        return self.last_answer_time > self.avoided_until - AVOIDANCE_SECONDS
+        return self.last_answer_time > self.avoided_until - AVOIDANCE_SECONDS and not self.reads_other_sites
 
 
 class Budget:
@@ -84,6 +86,7 @@ class EndpointPool:
         usable = [endpoint for endpoint in candidates if endpoint.avoided_until <= now]
         if not usable:
             return max(candidates, key=lambda endpoint: endpoint.last_answer_time, default=None)
+        usable = [endpoint for endpoint in usable if not endpoint.reads_other_sites] or usable
         for endpoint in usable:
             if endpoint.address == preferred:
                 return endpoint
@@ -105,7 +108,9 @@ class EndpointPool:
         avoided = [
             endpoint
             for endpoint in self.endpoints
-            if endpoint.avoided_until > now and endpoint is not excluded and endpoint.distance <= excluded.distance
+            if (endpoint.avoided_until > now or endpoint.reads_other_sites > excluded.reads_other_sites)
+            and endpoint is not excluded
+            and endpoint.distance <= excluded.distance
         ]
         if not avoided:
             return None

@@ -32,6 +32,12 @@ class BaseClient:
         List the gateways of every site; the client prefers the nearest. max_staleness, in seconds, applies to every
         read that states none and has no lease. A read with max_staleness=0 then gets the newest generation.
         By default, all clients of the process share a document_cache of 64 MiB.
+
+        timeout includes connecting, retries, and waiting for an earlier call on the same producer or snapshot. It can
+        be math.inf. If the upload of an append takes longer, repeating the call continues it.
+
+        Calls travel on direct streams, which ignore grpc_proxy and https_proxy. Through a proxy that speaks only HTTP/2
+        the client uses gRPC, which is slower, and which a process cannot use if its parent did before the fork.
         """
         self._dialer = Dialer(ca_file, token, cluster_id)
         self._cluster = Cluster(gateways, timeout, max_staleness, document_cache)

@@ -276,6 +276,7 @@ class Multiplexer:
                 self._fail_attempt(call, link.endpoint, is_probe, error, now)
                 continue
             link.record_answer(now - send_time)
+            link.endpoint.reads_other_sites = batch.reads_other_sites
             call.pool.record_answer(link.endpoint, now - send_time, now, call.is_local)
             if call in self._calls:
                 call.outcome = result.response

@@ -1,6 +1,17 @@
 """Conversion of Python values to ids, labels, properties and features, by the rules of internal/values.
 
 A value is kept exactly or refused with an error that names its field. NumPy is used only through its objects' methods.
+
+- A str, also as an Enum, is kept as it is. A bool gives the label "true" or "false", and is refused as an id.
+- An int or Decimal fits any numeric column that holds it, and a property if a float64 holds it. As an id or label it
+  loses redundant zeros: Decimal("19.90") gives "19.9".
+- A float fits a float column, and an int64 column if it is whole. It is refused as an id.
+- A float32 column rounds a float, and an int below 2^53. A vector rounds its components.
+- A datetime, date or UUID becomes the string that capture writes, such as "2030-01-02 01:04:05+00".
+- None is null, gives no label, and is refused as an id.
+- A list, tuple or NumPy array is a list property, or one label for each element. It is refused as a feature or an id.
+- A NumPy scalar counts as the matching type, and a float32 as its shortest decimal, except that a feature keeps an
+  integer up to 2^53 exactly.
 """
 
 import math

@@ -17,12 +17,21 @@ func listOwnerIDs(put *genpinv1.Event) []string {
 
 func (m *model) eraseEntity(id string, generation uint64) {
 	m.erasedGenerations[id] = generation
-	for tableKey, rows := range m.tables {
-		for name, row := range rows {
-			if slices.Contains(listOwnerIDs(row.event), id) {
-				delete(rows, name)
-				m.liveGenerations[rowKey{tableKey, name}] = generation
-			}
+	for _, key := range m.ownedRows[id] {
+		if row, exists := m.tables[key.table][key.name]; exists && slices.Contains(listOwnerIDs(row.event), id) {
+			delete(m.tables[key.table], key.name)
+			m.liveGenerations[key] = generation
+		}
+	}
+	delete(m.ownedRows, id)
+}
+
+// indexOwners adds the row key, which put is about to replace, to ownedRows.
+func (m *model) indexOwners(key rowKey, put *genpinv1.Event) {
+	previousIDs := listOwnerIDs(m.tables[key.table][key.name].event)
+	for _, id := range listOwnerIDs(put) {
+		if id != "" && !slices.Contains(previousIDs, id) {
+			m.ownedRows[id] = append(m.ownedRows[id], key)
 		}
 	}
 }

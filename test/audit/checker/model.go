@@ -49,6 +49,8 @@ type model struct {
 	liveGenerations map[rowKey]uint64
 	// erasedGenerations holds the generation in which an entity was last erased.
 	erasedGenerations map[string]uint64
+	// ownedRows holds the rows that each entity has owned since then.
+	ownedRows         map[string][]rowKey
 	skippedEventCount int
 }
 
@@ -66,7 +68,7 @@ type hit struct {
 func newModel(metric genpinv1.Metric) *model {
 	return &model{
 		metric: metric, tables: map[table]map[string]version{}, documentIndexes: map[string]int{},
-		liveGenerations: map[rowKey]uint64{}, erasedGenerations: map[string]uint64{},
+		liveGenerations: map[rowKey]uint64{}, erasedGenerations: map[string]uint64{}, ownedRows: map[string][]rowKey{},
 	}
 }
 
@@ -141,6 +143,7 @@ func (m *model) applyWrite(w *write) {
 		if m.tables[key.table] == nil {
 			m.tables[key.table] = map[string]version{}
 		}
+		m.indexOwners(key, event)
 		m.tables[key.table][key.name] = version{event, w}
 	}
 }

@@ -11,7 +11,32 @@ import (
 // Promise names a guarantee of docs/guarantees.md.
 type Promise string
 
-// The promises.
+// The promises. Those without a number are, in full:
+//
+//   - pages: The pages of a walk are its steps at one generation, each once. A walk is never cut short silently.
+//   - walk filters: A filter takes its values from the whole walk, whatever the page.
+//   - predicates: A walk has exactly the steps, and a search ranks exactly the documents, that match the read's
+//     predicates at its generation.
+//   - keys and entities: A unique key, and each entity that a read names, is resolved at the read's generation.
+//   - named vectors: A search uses a vector only while its document has the text that it was computed from, and counts
+//     the documents that it skips.
+//   - own documents: A read returns an own document only if it names its owner, and ranks it with the shared ones.
+//   - staleness: staleness is never below the true age of the data that the read uses.
+//   - streams: Opening a stream fences its previous producer. A stream's state covers every acknowledged transaction
+//     and checkpoint.
+//   - staged transactions: No published generation holds only some parts, and abandoned parts are never visible. A
+//     resumed transaction keeps every acknowledged part. The items of a commit above 8 MiB can have a
+//     written_generation below that of its receipt.
+//   - backfills: Chunks become visible atomically, in order, not before their live stream's checkpoint, and by
+//     end_generation. They never overwrite a later live write or delete.
+//   - backfill retries: A retried EndBackfill or staged chunk gets the backfill's one final state, for each store's
+//     last 64 ended backfills.
+//   - initial load: No read sees a generation before the one that opened the cluster.
+//   - restore: A restored cluster has the data and stream positions of one generation of the lost one, unless you keep
+//     later writes, and refuses its tokens and producers.
+//   - errors: A failure has a documented reason and code.
+//   - recovery: Once the faults end, every node recovers by itself, every shard move ends, and every replica serves
+//     every key. Only a node with wrong disks that may hold the only copy of something waits for an operator.
 const (
 	Durability   Promise = "P1"
 	Snapshot     Promise = "P2"

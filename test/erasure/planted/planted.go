@@ -11,6 +11,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/mvcc"
 )
 
 // EntityID is the entity to erase.
@@ -88,7 +89,7 @@ func ListPathParts(config *cluster.Config, kind cluster.StoreKind) []string {
 // Files has the contents of files or objects by their path.
 type Files map[string][]byte
 
-// AddFile adds a file. It decompresses a segment of the archive, which is the only compressed format.
+// AddFile adds a file. It decompresses the segments of the archive and of the disk engine, which are the only compressed formats.
 func (f Files) AddFile(path string, content []byte) error {
 	if strings.Contains(path, "/outbox-") && strings.HasSuffix(path, ".segment") {
 		const magicBytes, checksumBytes = 8, 4
@@ -96,6 +97,8 @@ func (f Files) AddFile(path string, content []byte) error {
 		if content, err = s2.Decode(nil, content[magicBytes:len(content)-checksumBytes]); err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
+	} else if strings.HasSuffix(path, ".segment") {
+		content = mvcc.DecompressSegment(content)
 	}
 	f[path] = content
 	return nil

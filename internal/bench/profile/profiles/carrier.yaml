@@ -10,11 +10,11 @@ reads_per_second: [60000]
 events_per_second: 180000
 warm_up: 60s
 shape:
-  feature_shard_count: 12
+  feature_shard_count: 14
   document_shard_count: 12
   replica_count: 1
   feature_shards_per_host: 2
-  graph_shards_per_host: 3
+  graph_shards_per_host: 4
   document_shards_per_host: 4
 cluster_settings:
   stores:

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from genpin.v1 import common_pb2 as genpin_dot_v1_dot_common__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/direct.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"+\n\tCallBatch\x12\x1e\n\x05\x63\x61lls\x18\x01 \x03(\x0b\x32\x0f.genpin.v1.Call\"^\n\x04\x43\x61ll\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\x12\x14\n\x07request\x18\x03 \x01(\x0cH\x00\x88\x01\x01\x12\x14\n\x0csend_time_us\x18\x05 \x01(\x04\x42\n\n\x08_request\"P\n\x0f\x43\x61llResultBatch\x12&\n\x07results\x18\x01 \x03(\x0b\x32\x15.genpin.v1.CallResult\x12\x15\n\ris_overloaded\x18\x02 \x01(\x08\"K\n\nCallResult\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x10\n\x08response\x18\x02 \x01(\x0c\x12\x1f\n\x05\x65rror\x18\x03 \x01(\x0b\x32\x10.genpin.v1.ErrorB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x16genpin/v1/direct.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"+\n\tCallBatch\x12\x1e\n\x05\x63\x61lls\x18\x01 \x03(\x0b\x32\x0f.genpin.v1.Call\"^\n\x04\x43\x61ll\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x12\n\ntimeout_ms\x18\x02 \x01(\r\x12\x14\n\x07request\x18\x03 \x01(\x0cH\x00\x88\x01\x01\x12\x14\n\x0csend_time_us\x18\x05 \x01(\x04\x42\n\n\x08_request\"k\n\x0f\x43\x61llResultBatch\x12&\n\x07results\x18\x01 \x03(\x0b\x32\x15.genpin.v1.CallResult\x12\x15\n\ris_overloaded\x18\x02 \x01(\x08\x12\x19\n\x11reads_other_sites\x18\x03 \x01(\x08\"K\n\nCallResult\x12\n\n\x02id\x18\x01 \x01(\x04\x12\x10\n\x08response\x18\x02 \x01(\x0c\x12\x1f\n\x05\x65rror\x18\x03 \x01(\x0b\x32\x10.genpin.v1.ErrorB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -38,7 +38,7 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_CALL']._serialized_start=106
   _globals['_CALL']._serialized_end=200
   _globals['_CALLRESULTBATCH']._serialized_start=202
-  _globals['_CALLRESULTBATCH']._serialized_end=282
-  _globals['_CALLRESULT']._serialized_start=284
-  _globals['_CALLRESULT']._serialized_end=359
+  _globals['_CALLRESULTBATCH']._serialized_end=309
+  _globals['_CALLRESULT']._serialized_start=311
+  _globals['_CALLRESULT']._serialized_end=386
 # @@protoc_insertion_point(module_scope)

@@ -26,12 +26,14 @@ class Call(_message.Message):
     def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., request: _Optional[bytes] = ..., send_time_us: _Optional[int] = ...) -> None: ...
 
 class CallResultBatch(_message.Message):
-    __slots__ = ("results", "is_overloaded")
+    __slots__ = ("results", "is_overloaded", "reads_other_sites")
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     IS_OVERLOADED_FIELD_NUMBER: _ClassVar[int]
+    READS_OTHER_SITES_FIELD_NUMBER: _ClassVar[int]
     results: _containers.RepeatedCompositeFieldContainer[CallResult]
     is_overloaded: bool
-    def __init__(self, results: _Optional[_Iterable[_Union[CallResult, _Mapping]]] = ..., is_overloaded: bool = ...) -> None: ...
+    reads_other_sites: bool
+    def __init__(self, results: _Optional[_Iterable[_Union[CallResult, _Mapping]]] = ..., is_overloaded: bool = ..., reads_other_sites: bool = ...) -> None: ...
 
 class CallResult(_message.Message):
     __slots__ = ("id", "response", "error")

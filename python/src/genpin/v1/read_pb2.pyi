@@ -17,6 +17,7 @@ class CacheAction(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     CACHE_ACTION_UNSPECIFIED: _ClassVar[CacheAction]
     CACHE_ACTION_STORE: _ClassVar[CacheAction]
     CACHE_ACTION_LOAD: _ClassVar[CacheAction]
+    CACHE_ACTION_RENEW: _ClassVar[CacheAction]
 
 class Operator(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -37,6 +38,7 @@ class ValueType(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
 CACHE_ACTION_UNSPECIFIED: CacheAction
 CACHE_ACTION_STORE: CacheAction
 CACHE_ACTION_LOAD: CacheAction
+CACHE_ACTION_RENEW: CacheAction
 OPERATOR_UNSPECIFIED: Operator
 OPERATOR_EQUAL: Operator
 OPERATOR_LESS_THAN: Operator
@@ -68,16 +70,18 @@ class GetContextRequest(_message.Message):
     def __init__(self, features: _Optional[_Union[FeatureQuery, _Mapping]] = ..., walk: _Optional[_Union[WalkQuery, _Mapping]] = ..., documents: _Optional[_Union[DocumentQuery, _Mapping]] = ..., session_token: _Optional[str] = ..., lease_token: _Optional[str] = ..., max_staleness: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., document_cache: _Optional[_Union[DocumentCache, _Mapping]] = ...) -> None: ...
 
 class DocumentCache(_message.Message):
-    __slots__ = ("id", "epoch", "oldest_epoch", "needs_all_bodies")
+    __slots__ = ("id", "epoch", "oldest_epoch", "needs_all_bodies", "accepts_renewals")
     ID_FIELD_NUMBER: _ClassVar[int]
     EPOCH_FIELD_NUMBER: _ClassVar[int]
     OLDEST_EPOCH_FIELD_NUMBER: _ClassVar[int]
     NEEDS_ALL_BODIES_FIELD_NUMBER: _ClassVar[int]
+    ACCEPTS_RENEWALS_FIELD_NUMBER: _ClassVar[int]
     id: int
     epoch: int
     oldest_epoch: int
     needs_all_bodies: bool
-    def __init__(self, id: _Optional[int] = ..., epoch: _Optional[int] = ..., oldest_epoch: _Optional[int] = ..., needs_all_bodies: bool = ...) -> None: ...
+    accepts_renewals: bool
+    def __init__(self, id: _Optional[int] = ..., epoch: _Optional[int] = ..., oldest_epoch: _Optional[int] = ..., needs_all_bodies: bool = ..., accepts_renewals: bool = ...) -> None: ...
 
 class FeatureQuery(_message.Message):
     __slots__ = ("entity_id", "groups", "packed", "entities")
@@ -344,12 +348,14 @@ class ContextRequest(_message.Message):
     def __init__(self, id: _Optional[int] = ..., timeout_ms: _Optional[int] = ..., request: _Optional[_Union[GetContextRequest, _Mapping]] = ..., traceparent: _Optional[str] = ..., send_time_us: _Optional[int] = ...) -> None: ...
 
 class ContextResultBatch(_message.Message):
-    __slots__ = ("results", "is_overloaded")
+    __slots__ = ("results", "is_overloaded", "reads_other_sites")
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     IS_OVERLOADED_FIELD_NUMBER: _ClassVar[int]
+    READS_OTHER_SITES_FIELD_NUMBER: _ClassVar[int]
     results: _containers.RepeatedCompositeFieldContainer[ContextResult]
     is_overloaded: bool
-    def __init__(self, results: _Optional[_Iterable[_Union[ContextResult, _Mapping]]] = ..., is_overloaded: bool = ...) -> None: ...
+    reads_other_sites: bool
+    def __init__(self, results: _Optional[_Iterable[_Union[ContextResult, _Mapping]]] = ..., is_overloaded: bool = ..., reads_other_sites: bool = ...) -> None: ...
 
 class ContextResult(_message.Message):
     __slots__ = ("id", "response", "error")

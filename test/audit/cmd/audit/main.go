@@ -1,4 +1,4 @@
-// Command audit records a genpin cluster under faults and checks its promises. See docs/guarantees.md.
+// Command audit records a genpin cluster under faults and checks its promises. See docs/testing.md.
 package main
 
 import (

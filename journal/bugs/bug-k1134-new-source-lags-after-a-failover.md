@@ -1,0 +1,16 @@
+# K1134: a new source counted as lagging after a failover (open)
+
+Seed 40756 of the simulation, with the `disk` engine on `b0494296`, violated P10: four probes got `SOURCE_LAGGING` for a stream that was 0.2 s old, and whose bound was 2 s. No answer was wrong, and the next probe, 71 ms later, succeeded.
+
+| Time | Event |
+|---|---|
+| 27.42 s | `coordinator-1` is isolated, while the outbox has old disks |
+| 30.48 s | The outbox continues after a cold start |
+| 30.82 s | The stream, which was opened at 30.80 s, reports its first marker |
+| 30.86 s | The probes begin, and the leader `coordinator-0` is paused |
+| 31.00 s | `coordinator-1` leads, and the generation that it confirms lists the stream as lagging |
+
+A member dates a marker by an earlier read of the head of its own. The new leader probably had none, so the lag was unknown, which counts against the read. That is inferred, and not traced.
+It was found as the code was frozen, and is not fixed. The test is unchanged: `scripts/simulate -s 40756 '^TestRandomFaultsOnDisk$/^seed-1$'` fails at that commit.
+
+Seed 40928, with the `disk` engine on `27e0aa51`, had the same error in one probe, just after faults on two coordinators. Its log shows no election then, so it may have another cause. It is not traced either.
