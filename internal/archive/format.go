@@ -28,10 +28,13 @@ import (
 const (
 	segmentMagic = "GPARCH\x00\x02"
 	// incrementalMagic marks a segment without a stream table. Earlier releases refuse it, and would otherwise continue it with no streams.
-	incrementalMagic   = "GPARCH\x00\x03"
-	manifestMagic      = "GPREST\x00\x02"
-	backfillNamesMagic = "GPNAME\x00\x01"
-	checksumBytes      = 4
+	incrementalMagic = "GPARCH\x00\x03"
+	// manifestMagic changes with format.Current, so that no node starts a restored cluster whose format it does not support.
+	manifestMagic = "GPREST\x00\x05"
+	// format4ManifestMagic is that of format versions 3 and 4.
+	format4ManifestMagic = "GPREST\x00\x02"
+	backfillNamesMagic   = "GPNAME\x00\x01"
+	checksumBytes        = 4
 )
 
 // ErrDamaged reports an object that is missing, fails its checksum or does not match its key.
@@ -155,7 +158,11 @@ func EncodeManifest(manifest *outboxpb.RestoreManifest) ([]byte, error) {
 // DecodeManifest decodes the manifest of the cluster that config describes.
 func DecodeManifest(data []byte, config *cluster.Config) (*outboxpb.RestoreManifest, error) {
 	manifest := &outboxpb.RestoreManifest{}
-	if err := decodeObject(manifestMagic, data, manifest); err != nil {
+	magic := manifestMagic
+	if bytes.HasPrefix(data, []byte(format4ManifestMagic)) {
+		magic = format4ManifestMagic
+	}
+	if err := decodeObject(magic, data, manifest); err != nil {
 		return nil, fmt.Errorf("read the restore manifest of cluster %q: %w", config.ClusterID, err)
 	}
 	return manifest, CheckLayout(manifest.Genesis, config)

@@ -14,10 +14,12 @@ import "github.com/bilmora/genpin/internal/apierror"
 const (
 	// V3 is the format of release 1f8b8a7, the oldest release that can run in one cluster with this one.
 	V3 uint32 = 3
-	// V4 is the format of the next release.
+	// V4 is the format of release d64f3d93.
 	V4 uint32 = 4
+	// V5 is the format of the next release.
+	V5 uint32 = 5
 	// Current is the highest version that this binary supports.
-	Current = V4
+	Current = V5
 )
 
 // Normalize returns the version that a format_version field stands for.

@@ -39,7 +39,7 @@ const (
 )
 
 // upgradableFormatVersions are accepted for every role.
-var upgradableFormatVersions = []string{"1", "2", "3"}
+var upgradableFormatVersions = []string{"1", "2", "3", "4"}
 
 // getIdentity returns the settings that the contents of the node's data directory depend on.
 func (n *Node) getIdentity() url.Values {

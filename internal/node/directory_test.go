@@ -54,7 +54,7 @@ func TestLostIdentityFileIsRestoredFromTheOther(t *testing.T) {
 
 func TestFormatVersionIsUpgradedBeforeTheNodeStarts(t *testing.T) {
 	config := nodetest.NewConfig(t, cluster.Shape{})
-	for name, currentVersion := range map[string]string{"outbox-0": "4", "coordinator-0": "4"} {
+	for name, currentVersion := range map[string]string{"outbox-0": "5", "coordinator-0": "5"} {
 		require.NoError(t, openAndClose(config, name, node.Options{}))
 		path := filepath.Join(config.GetNodeDirectory(config.FindNode(name)), "identity")
 		require.NoError(t, os.Remove(path+".copy"))
@@ -66,8 +66,8 @@ func TestFormatVersionIsUpgradedBeforeTheNodeStarts(t *testing.T) {
 			fields = strings.Replace(fields, "format_version="+currentVersion, "format_version="+version, 1)
 			require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "%s %08x\n", fields, crc32.ChecksumIEEE([]byte(fields))), 0o600))
 		}
-		writeVersion("5")
-		require.ErrorContains(t, openAndClose(config, name, node.Options{}), `format_version is "5" on disk`)
+		writeVersion("6")
+		require.ErrorContains(t, openAndClose(config, name, node.Options{}), `format_version is "6" on disk`)
 
 		writeVersion("1")
 		fullDisk := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {

@@ -158,7 +158,7 @@ func (u *upgrade) checkUpgradeWaitsForLastNode() {
 	waitForBlocker := func(cause string) {
 		waitUntil(u.t, "status names only "+lastNodeName, func() bool {
 			status := getStatusText(u.t, u.step.Supervisor)
-			require.Regexp(u.t, `format version +3; 4 once every node is upgraded`, status)
+			require.Regexp(u.t, `format version +3; 5 once every node is upgraded`, status)
 			return strings.Count(status, "upgrade waits for") == 1 && strings.Contains(status, lastNodeName+": "+cause)
 		})
 	}
@@ -259,7 +259,7 @@ func (u *upgrade) checkDowngradeIsRefused() {
 		output, err := exec.CommandContext(ctx, u.release.binary, string(processes.Config.FindNode(name).Role), "--config", processes.GetConfigPath(), "--name", name).CombinedOutput()
 		cancel()
 		require.Error(u.t, err)
-		require.Contains(u.t, string(output), fmt.Sprintf(`format_version is "4" on disk, expected %q`, version))
+		require.Contains(u.t, string(output), fmt.Sprintf(`format_version is "5" on disk, expected %q`, version))
 		require.NoError(u.t, processes.Start(name))
 		require.NoError(u.t, processes.WaitUntilServing(u.ctx, name))
 		u.waitForPublication()

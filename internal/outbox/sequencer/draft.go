@@ -53,7 +53,7 @@ func CheckSuccessor(previous, next *outboxpb.Cut) error {
 	if epoch := lineage.Lineage(next.Lineage).GetNewestEpoch(); epoch != nil && epoch.ParentGeneration == previous.GetGeneration() {
 		expected = epoch.FirstGeneration
 	}
-	if next.Generation != expected || previous != nil && next.HistoryId != previous.HistoryId {
+	if next.Generation != expected || expected <= previous.GetGeneration() || previous != nil && next.HistoryId != previous.HistoryId {
 		return fmt.Errorf("generation %d of history %d cannot follow generation %d of history %d",
 			next.Generation, next.HistoryId, previous.GetGeneration(), previous.GetHistoryId())
 	}

@@ -19,6 +19,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
@@ -91,12 +92,17 @@ func IsOutdatedNodeRunning(ctx context.Context, n *node.Node) bool {
 	return slices.Contains(slices.Collect(maps.Values(pollNodes(ctx, n))), outdatedCause)
 }
 
-// pollNodes returns the cause for each node that is not known to support format.Current. It asks the nodes of the
-// cluster file, and they name their outdated callers, which include the nodes that this file lacks.
+// pollNodes returns the cause for each node that is not known to support format.Current. It asks the current members
+// and the hosts of the cluster file. They name their outdated callers, which include the hosts that this file lacks.
 func pollNodes(ctx context.Context, n *node.Node) map[string]string {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	specs := n.Config.ListNodes()
+	specs := n.GetMembers().ListNodes()
+	for _, spec := range n.Config.ListNodes() {
+		if spec.Role == cluster.RoleStore {
+			specs = append(specs, membership.Member{Name: spec.Name, Address: spec.Address})
+		}
+	}
 	responses := make([]*genpinv1.FormatSupport, len(specs))
 	errs := make([]error, len(specs))
 	var running sync.WaitGroup
@@ -119,7 +125,7 @@ func pollNodes(ctx context.Context, n *node.Node) map[string]string {
 	return blockers
 }
 
-func fetchSupport(ctx context.Context, n *node.Node, spec *cluster.Node) (*genpinv1.FormatSupport, error) {
+func fetchSupport(ctx context.Context, n *node.Node, spec membership.Member) (*genpinv1.FormatSupport, error) {
 	connection, err := n.DialNode(spec.Name, spec.Address)
 	if err != nil {
 		return nil, err
