@@ -96,6 +96,9 @@ func (n *nodeEntry) getTombstoneGeneration(height int) uint64 {
 }
 
 // filterEntries applies the filter to the newest entries of a leaf, and returns those that stay.
+//
+// A removed row may be the only entry that shows a change of its key, because dropTombstones has removed older ones in its
+// favour. So it becomes a collected tombstone that is at least as new as those, and dropTombstones decides whether that stays.
 func (r *rewriter) filterEntries(entries []nodeEntry) []nodeEntry {
 	if r.filter.FilterValue == nil {
 		return entries
@@ -110,6 +113,9 @@ func (r *rewriter) filterEntries(entries []nodeEntry) []nodeEntry {
 		} else {
 			erasure.filteredBytes.Add(int64(len(entry.key) + len(entry.subkey) + length))
 			erasure.filteredCount.Add(1)
+			if generation := min(entry.generation, r.collectedTombstones); generation != 0 {
+				kept = append(kept, nodeEntry{key: entry.key, subkey: entry.subkey, generation: generation, flags: flagDelete})
+			}
 		}
 	}
 	return kept

@@ -306,15 +306,14 @@ func (r *rewriter) mergeLeaf(output []nodeEntry, encoded []byte, versions []node
 	return output[:start+len(r.dropTombstones(r.filterEntries(output[start:])))], nil
 }
 
-// dropTombstones removes the collected tombstones of a leaf. It keeps a key's newest entry if that is above
-// rememberedGeneration, so that ExportChanges finds the key.
+// dropTombstones removes the collected tombstones of a leaf. It keeps a key's newest entry at or below the floor if that is
+// above rememberedGeneration, so that ExportChanges has a version of the key. An export need not have a later entry.
 func (r *rewriter) dropTombstones(entries []nodeEntry) []nodeEntry {
 	keptCount := 0
 	for rest := entries; len(rest) > 0; {
-		count := 1
-		newestIndex := 0
+		count, newestIndex := 0, -1
 		for ; count < len(rest) && bytes.Equal(rest[count].key, rest[0].key); count++ {
-			if rest[count].generation > rest[newestIndex].generation {
+			if generation := rest[count].generation; generation <= r.floor && (newestIndex < 0 || generation > rest[newestIndex].generation) {
 				newestIndex = count
 			}
 		}
