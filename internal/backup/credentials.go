@@ -12,15 +12,15 @@ import (
 // credentialsLifetime is how long a client uses credentials that state no expiry, such as those of a file.
 const credentialsLifetime = time.Second
 
-// ConfigureS3Client makes the client of an S3 bucket honor WithTransferProgress, and pick up rotated credentials:
-// the SDK reads its files only when a client is created. The driver offers no option for either.
+// ConfigureS3Client makes the client of an S3 bucket honor WithTransferProgress, refuse incomplete responses, and pick up
+// rotated credentials: the SDK reads its files only when a client is created. The driver offers no option for these.
 func ConfigureS3Client(bucket *blob.Bucket, bucketURL string) {
 	var client *s3.Client
 	if !bucket.As(&client) {
 		return
 	}
 	*client = *s3.New(client.Options(), func(options *s3.Options) {
-		options.HTTPClient = progressClient{options.HTTPClient}
+		options.HTTPClient = completeResponseClient{progressClient{options.HTTPClient}}
 		// Every read of the marker would log a line if the server sends no checksums.
 		options.DisableLogOutputChecksumValidationSkipped = true
 		// An anonymous client has no provider.

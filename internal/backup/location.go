@@ -122,16 +122,11 @@ func (l *location) listKeys(ctx context.Context) ([]string, error) {
 }
 
 func (l *location) listBucket(ctx context.Context) (keys []string, err error) {
-	for objects := l.bucket.List(&blob.ListOptions{Prefix: l.prefix}); ; {
-		object, err := objects.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			return keys, nil
-		} else if err != nil {
-			return nil, err
-		}
-		reportProgress(ctx)
+	objects, err := ListObjects(ctx, l.bucket, l.prefix)
+	for _, object := range objects {
 		keys = append(keys, object.Key)
 	}
+	return keys, err
 }
 
 // listDirectory replaces the file driver's listing, which fails if a file is renamed meanwhile, and takes a directory

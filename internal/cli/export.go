@@ -29,7 +29,8 @@ It fails if a followed source lagged at that generation, or if it is too slow to
   vectors/NAME    id, owner_id, text_sha256, vector
   invalid         store, item, row, column and cause of each invalid item, which its own table lacks
 
-GROUP and NAME are percent-encoded. A table without rows has no directory.`,
+GROUP and NAME are percent-encoded. Above 255 bytes they are cut, and end with "+" and the first 16 hexadecimal digits of
+the name's SHA-256. A table without rows has no directory.`,
 		Example: `  genpin export /data/2027-01-09
   genpin export 's3://exports/campaign?region=eu-west-1' --snapshot campaign`,
 		Args: cobra.ExactArgs(1),

@@ -8,22 +8,17 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
-	"net/url"
 	"strings"
 	"sync"
 	"time"
 
 	"gocloud.dev/blob"
-	"gocloud.dev/blob/fileblob"
 	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -68,17 +63,20 @@ type exporter struct {
 // Run writes the export, and its manifest last.
 func Run(ctx context.Context, options Options) (Manifest, error) {
 	e := &exporter{Options: options}
-	var err error
-	if e.bucket, err = openEmptyBucket(ctx, options.Location); err != nil {
+	output, err := openEmptyDestination(ctx, options.Location)
+	if err != nil {
 		return Manifest{}, fmt.Errorf("%s: %w", options.Location, err)
 	}
-	defer e.bucket.Close()
+	e.bucket = output.bucket
 	if e.Snapshot == nil {
 		release, err := e.holdNewestGeneration(ctx)
 		if err != nil {
 			return Manifest{}, err
 		}
 		defer release()
+	}
+	if err := output.claim(ctx); err != nil {
+		return Manifest{}, fmt.Errorf("%s: %w", options.Location, err)
 	}
 	e.manifest = Manifest{Generation: e.Snapshot.Generation, RowCounts: map[string]int64{}}
 	stores, storeContext := errgroup.WithContext(ctx)
@@ -93,41 +91,6 @@ func Run(ctx context.Context, options Options) (Manifest, error) {
 		return Manifest{}, err
 	}
 	return e.manifest, e.bucket.WriteAll(ctx, ManifestName, append(encoded, '\n'), nil)
-}
-
-func openEmptyBucket(ctx context.Context, location string) (*blob.Bucket, error) {
-	bucket, err := openBucket(ctx, location)
-	if err != nil {
-		return nil, err
-	}
-	object, err := bucket.List(nil).Next(ctx)
-	if errors.Is(err, io.EOF) {
-		return bucket, nil
-	}
-	if err == nil {
-		err = fmt.Errorf("expected a new or empty directory, but it has %q", object.Key)
-	}
-	return nil, errors.Join(err, bucket.Close())
-}
-
-func openBucket(ctx context.Context, location string) (*blob.Bucket, error) {
-	if !strings.HasPrefix(location, "s3://") {
-		return fileblob.OpenBucket(location, &fileblob.Options{
-			CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite,
-		})
-	}
-	bucketURL, err := url.Parse(location)
-	if err != nil {
-		return nil, err
-	}
-	prefix := strings.TrimPrefix(strings.Trim(bucketURL.Path, "/")+"/", "/")
-	bucketURL.Path = ""
-	bucket, err := blob.OpenBucket(ctx, bucketURL.String())
-	if err != nil {
-		return nil, err
-	}
-	backup.ConfigureS3Client(bucket, bucketURL.String())
-	return blob.PrefixedBucket(bucket, prefix), nil
 }
 
 // holdNewestGeneration sets Snapshot to one that lasts until release is called.

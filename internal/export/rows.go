@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"net/url"
@@ -44,11 +45,19 @@ var (
 	}
 )
 
+// maxFileNameBytes is the limit of the common file systems.
+const maxFileNameBytes = 255
+
 // formatDirectoryName returns name as one element of a path, which no reader of Parquet skips or takes for a partition.
+// Only a shortened result has a "+".
 func formatDirectoryName(name string) string {
 	escaped := strings.ReplaceAll(url.QueryEscape(name), "+", "%20")
 	if first := escaped[0]; first == '.' || first == '_' {
-		return fmt.Sprintf("%%%02X%s", first, escaped[1:])
+		escaped = fmt.Sprintf("%%%02X%s", first, escaped[1:])
+	}
+	if len(escaped) > maxFileNameBytes {
+		suffix := fmt.Sprintf("+%.8x", sha256.Sum256([]byte(name)))
+		return escaped[:maxFileNameBytes-len(suffix)] + suffix
 	}
 	return escaped
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/tablefile"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -43,7 +44,7 @@ func (l *loader) runBackfills(ctx context.Context, stores []genpinv1.Store, repl
 		backfills = append(backfills, backfill)
 	}
 	err := l.stageChunks(ctx, backfills)
-	isCancelled := errors.Is(err, errInputChanged)
+	isCancelled := errors.Is(err, tablefile.ErrInputChanged)
 	if err != nil && !isCancelled {
 		return fmt.Errorf("%w\nrepeat the command with the same input to continue the load", err)
 	}

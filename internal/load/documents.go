@@ -9,6 +9,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/capture"
+	"github.com/bilmora/genpin/internal/tablefile"
 )
 
 // deletesPerPart bounds a part of the transaction that has only deletes.
@@ -27,7 +28,7 @@ func (l *loader) replaceDocuments(ctx context.Context) error {
 		return err
 	}
 	defer producer.Close()
-	if err := l.commitDocuments(ctx, producer, sweeper, stagedBatchCount); errors.Is(err, errInputChanged) {
+	if err := l.commitDocuments(ctx, producer, sweeper, stagedBatchCount); errors.Is(err, tablefile.ErrInputChanged) {
 		// Staged parts would delay erasure.
 		return errors.Join(err, l.Client.DeleteStream(ctx, l.formatName()))
 	} else if err != nil {

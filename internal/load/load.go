@@ -180,17 +180,15 @@ func (l *loader) saveRows(ctx context.Context, save func(*convertedBatch) error)
 	l.Progress.BeginPhase("loading", l.result.RowCount)
 	digest, err := l.convertRows(ctx, func(batch *convertedBatch) error {
 		if batch.number > uint64(len(l.batchDigests)) || batch.digest != l.batchDigests[batch.number-1] {
-			return errInputChanged
+			return tablefile.ErrInputChanged
 		}
 		return save(batch)
 	})
 	if err == nil && digest != l.digest {
-		return errInputChanged
+		return tablefile.ErrInputChanged
 	}
 	return err
 }
-
-var errInputChanged = errors.New("the input has changed while it was being loaded")
 
 // formatName returns the name of the load's stream, and the start of those of its backfills.
 func (l *loader) formatName() string { return fmt.Sprintf("load-%016x", l.digest) }

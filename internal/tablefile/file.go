@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 
 	"gocloud.dev/blob"
@@ -29,18 +29,18 @@ type file struct {
 	partitionValues map[string]string
 }
 
-type fileReader interface {
-	io.ReaderAt
-	io.Closer
-}
-
 // listFiles returns the file at location, or the data files below it by ascending name.
 func listFiles(ctx context.Context, location string) (files []*file, err error) {
-	if strings.HasPrefix(location, "s3://") {
-		files, err = listObjects(ctx, location)
-	} else {
-		files, err = listLocalFiles(location)
+	opened, err := backup.OpenFileLocation(ctx, location)
+	if err != nil {
+		return nil, err
 	}
+	if opened.Bucket != nil {
+		files, err = listObjects(ctx, opened, location)
+	} else {
+		files, err = listLocalFiles(opened.Path)
+	}
+	slices.SortFunc(files, func(first, second *file) int { return strings.Compare(first.name, second.name) })
 	if err == nil && len(files) == 0 {
 		err = fmt.Errorf("%s has no data file", location)
 	}
@@ -89,7 +89,10 @@ func listLocalFiles(location string) (files []*file, err error) {
 		if !info.Mode().IsRegular() {
 			return fmt.Errorf("%s is not a regular file, and the input is read more than once", path)
 		}
-		open := func(context.Context) (fileReader, error) { return os.Open(path) }
+		open := func(context.Context) (fileReader, error) {
+			opened, err := os.Open(path)
+			return localReader{opened, info}, err
+		}
 		files = append(files, &file{path, info.Size(), open, parsePartitionValues(relativePath)})
 		return nil
 	}
@@ -108,72 +111,39 @@ func listLocalFiles(location string) (files []*file, err error) {
 	return files, err
 }
 
-// listObjects takes a URL whose path is a key or a directory, and whose query has the options of backup_url.
-func listObjects(ctx context.Context, location string) (files []*file, err error) {
-	bucketURL, err := url.Parse(location)
+// listObjects returns the object that opened names, or else those below it.
+func listObjects(ctx context.Context, opened backup.FileLocation, location string) (files []*file, err error) {
+	objects, err := backup.ListObjects(ctx, opened.Bucket, opened.Path)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("list %s: %w", location, err)
 	}
-	key := strings.Trim(bucketURL.Path, "/")
-	bucketURL.Path = ""
-	// A bucket of S3 holds nothing that must be closed.
-	bucket, err := blob.OpenBucket(ctx, bucketURL.String())
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", location, err)
-	}
-	backup.ConfigureS3Client(bucket, bucketURL.String())
-	directory := strings.TrimPrefix(key+"/", "/")
-	for objects := bucket.List(&blob.ListOptions{Prefix: key}); ; {
-		object, err := objects.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			return files, nil
+	for _, object := range objects {
+		relativePath, isInDirectory := strings.CutPrefix(object.Key, opened.GetDirectoryPrefix())
+		if isInDirectory {
+			if err := checkTableFormat(location, relativePath); err != nil {
+				return nil, err
+			}
 		}
-		if err != nil {
-			return nil, fmt.Errorf("list %s: %w", location, err)
-		}
-		found := &file{name: fmt.Sprintf("s3://%s/%s", bucketURL.Host, object.Key), size: object.Size}
-		found.open = func(ctx context.Context) (fileReader, error) { return objectReader{ctx, bucket, object}, nil }
-		if object.Key == key {
-			return []*file{found}, nil
-		}
-		relativePath, isInDirectory := strings.CutPrefix(object.Key, directory)
-		if !isInDirectory || strings.HasSuffix(object.Key, "/") {
+		if isDirectoryMarker(object, objects) {
 			continue
 		}
-		if err := checkTableFormat(location, relativePath); err != nil {
-			return nil, err
+		found := &file{name: fmt.Sprintf("s3://%s/%s", opened.BucketName, object.Key), size: object.Size}
+		found.open = func(ctx context.Context) (fileReader, error) { return objectReader{ctx, opened.Bucket, object}, nil }
+		if object.Key == opened.Path {
+			return []*file{found}, nil
 		}
-		if !isMetadata(relativePath) {
+		if isInDirectory && !isMetadata(relativePath) {
 			found.partitionValues = parsePartitionValues(relativePath)
 			files = append(files, found)
 		}
 	}
+	return files, nil
 }
 
-// objectReader makes one request for each read, so its callers read large ranges.
-type objectReader struct {
-	ctx    context.Context
-	bucket *blob.Bucket
-	object *blob.ListObject
+// isDirectoryMarker reports whether object only stands for a directory. Some tools write it without the final slash.
+func isDirectoryMarker(object *blob.ListObject, sortedObjects []*blob.ListObject) bool {
+	directory := object.Key + "/"
+	index := sort.Search(len(sortedObjects), func(index int) bool { return sortedObjects[index].Key >= directory })
+	hasChildren := index < len(sortedObjects) && strings.HasPrefix(sortedObjects[index].Key, directory)
+	return strings.HasSuffix(object.Key, "/") || object.Size == 0 && hasChildren
 }
-
-// ReadAt implements io.ReaderAt.
-func (r objectReader) ReadAt(buffer []byte, offset int64) (int, error) {
-	length := min(int64(len(buffer)), r.object.Size-offset)
-	if length <= 0 {
-		return 0, io.EOF
-	}
-	body, err := r.bucket.NewRangeReader(r.ctx, r.object.Key, offset, length, nil)
-	if err != nil {
-		return 0, err
-	}
-	defer body.Close()
-	byteCount, err := io.ReadFull(body, buffer[:length])
-	if err == nil && byteCount < len(buffer) {
-		err = io.EOF
-	}
-	return byteCount, err
-}
-
-// Close implements io.Closer.
-func (objectReader) Close() error { return nil }

@@ -228,6 +228,7 @@ func (t *Table) ReadBatches(ctx context.Context, visit func(*Batch) error) error
 		kinds = append(kinds, found.getKind())
 	}
 	batch := &Batch{}
+	var rowCount int64
 	for fileIndex, fileFormat := range t.formats {
 		partitionTexts := map[int][]byte{}
 		for name, value := range t.files[fileIndex].partitionValues {
@@ -237,6 +238,7 @@ func (t *Table) ReadBatches(ctx context.Context, visit func(*Batch) error) error
 		}
 		batch = batch.newSuccessor(fileFormat)
 		err := fileFormat.readRows(ctx, names, func(rowNumber int64, texts [][]byte) error {
+			rowCount++
 			for index, text := range partitionTexts {
 				if texts[index] == nil {
 					texts[index] = text
@@ -260,6 +262,9 @@ func (t *Table) ReadBatches(ctx context.Context, visit func(*Batch) error) error
 		if err != nil {
 			return err
 		}
+	}
+	if rowCount != t.RowCount {
+		return fmt.Errorf("%w: it has %d rows, expected %d", ErrInputChanged, rowCount, t.RowCount)
 	}
 	return nil
 }
