@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 )
@@ -13,6 +11,18 @@ import (
 // Append saves events as one transaction outside any stream. It is sent once, because a repetition
 // could be applied twice: after UNAVAILABLE or a timeout the error wraps ErrOutcomeUnknown. A Producer retries safely.
 func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpinv1.AppendResponse, error) {
+	var hasUnansweredAttempt bool
+	request := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: protectProperties(events)}}}
+	receipt, err := callOutboxOnce(ctx, c, trackAttempts(genpinv1.AppendServiceClient.Append, &hasUnansweredAttempt), request)
+	if err != nil && hasUnansweredAttempt {
+		err = newOutcomeUnknown(err)
+	}
+	return receipt, err
+}
+
+// callOutboxOnce sends request once, to a node that reaches its leader.
+func callOutboxOnce[Request any](ctx context.Context, c *Client,
+	method unaryMethod[genpinv1.AppendServiceClient, Request, *genpinv1.AppendResponse], request Request) (*genpinv1.AppendResponse, error) {
 	pool, err := c.getOutboxPool(ctx)
 	if err != nil {
 		return nil, err
@@ -22,12 +32,8 @@ func (c *Client) Append(ctx context.Context, events ...*genpinv1.Event) (*genpin
 		return nil, err
 	}
 	ctx, finishCall := endpoint.watchUnrepeatableCall(ctx)
-	request := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: protectProperties(events)}}}
-	receipt, err := genpinv1.NewAppendServiceClient(endpoint.connection).Append(ctx, request)
-	if err = finishCall(err); err != nil && !isRefusal(err) {
-		err = newOutcomeUnknown(err)
-	}
-	return receipt, err
+	receipt, err := method(genpinv1.NewAppendServiceClient(endpoint.connection), ctx, request)
+	return receipt, finishCall(err)
 }
 
 // checkLeader returns e if that reaches its leader, by a call that changes nothing. A node that is cut from the leader
@@ -117,11 +123,7 @@ func (c *Client) BeginReplacement(ctx context.Context, group, name string) (*gen
 func (c *Client) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
 	chunk = protectChunkProperties(chunk)
 	hasUnansweredAttempt := false
-	sendChunk := func(service genpinv1.AppendServiceClient, ctx context.Context, chunk *genpinv1.BackfillChunk, _ ...grpc.CallOption) (*genpinv1.BackfillState, error) {
-		state, err := service.StageBackfillChunk(ctx, chunk)
-		hasUnansweredAttempt = hasUnansweredAttempt || !isRefusal(err)
-		return state, err
-	}
+	sendChunk := trackAttempts(genpinv1.AppendServiceClient.StageBackfillChunk, &hasUnansweredAttempt)
 	state, err := c.chunkOrder.stageChunk(ctx, chunk, func() (*genpinv1.BackfillState, error) { return callOutbox(ctx, c, sendChunk, chunk) })
 	if err != nil && hasUnansweredAttempt {
 		err = newOutcomeUnknown(err)

@@ -1,8 +1,11 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
+
+	"google.golang.org/grpc"
 
 	"github.com/bilmora/genpin/internal/apierror"
 )
@@ -19,10 +22,21 @@ func isRefusal(err error) bool {
 	switch apierror.GetReason(err) {
 	case apierror.InvalidArgument, apierror.LimitExceeded, apierror.StreamFenced, apierror.StreamNotFound, apierror.SequenceGap,
 		apierror.StreamBehind, apierror.BackfillEnded, apierror.Overloaded, apierror.Unauthenticated, apierror.PermissionDenied,
-		apierror.UpgradeIncomplete, apierror.CapabilityMissing:
+		apierror.UpgradeIncomplete, apierror.CapabilityMissing, apierror.StaleRequest:
 		return true
 	}
 	return false
+}
+
+// trackAttempts returns method, which then sets hasUnansweredAttempt after each attempt that was not refused.
+func trackAttempts[Service, Request, Response any](
+	method unaryMethod[Service, Request, Response], hasUnansweredAttempt *bool,
+) unaryMethod[Service, Request, Response] {
+	return func(service Service, ctx context.Context, request Request, options ...grpc.CallOption) (Response, error) {
+		response, err := method(service, ctx, request, options...)
+		*hasUnansweredAttempt = *hasUnansweredAttempt || !isRefusal(err)
+		return response, err
+	}
 }
 
 func newOutcomeUnknown(cause error) error { return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause) }

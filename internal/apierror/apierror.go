@@ -43,6 +43,7 @@ const (
 	ClusterClosed          Reason = "CLUSTER_CLOSED"
 	NotLeader              Reason = "NOT_LEADER"
 	StreamFenced           Reason = "STREAM_FENCED"
+	StaleRequest           Reason = "STALE_REQUEST"
 	StreamNotFound         Reason = "STREAM_NOT_FOUND"
 	SequenceGap            Reason = "SEQUENCE_GAP"
 	StreamBehind           Reason = "STREAM_BEHIND"
@@ -76,6 +77,7 @@ var codeByReason = map[Reason]codes.Code{
 	ClusterClosed:          codes.FailedPrecondition,
 	NotLeader:              codes.Unavailable,
 	StreamFenced:           codes.Aborted,
+	StaleRequest:           codes.Aborted,
 	StreamNotFound:         codes.NotFound,
 	SequenceGap:            codes.FailedPrecondition,
 	StreamBehind:           codes.FailedPrecondition,

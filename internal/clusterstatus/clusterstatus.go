@@ -36,15 +36,10 @@ func Fetch(
 		}
 		return genpinv1.NewOutboxServiceClient(connection).GetOutboxStatus(ctx, outboxRequest)
 	}
-	fetchCoordinator := func(member membership.Member) (*genpinv1.CoordinatorStatus, error) {
-		connection, err := n.DialNode(member.Name, member.Address)
-		if err != nil {
-			return nil, err
-		}
-		return genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
-	}
 	waitForOutbox := startCalls(outboxMembers, fetchOutbox)
-	waitForCoordinators := startCalls(members.Coordinators.ListMembers(), fetchCoordinator)
+	waitForCoordinators := startCalls(members.Coordinators.ListMembers(), func(member membership.Member) (*genpinv1.CoordinatorStatus, error) {
+		return fetchCoordinator(ctx, n, member)
+	})
 
 	status := &genpinv1.ClusterStatus{ClusterId: n.Config.ClusterID, UnreachableNodes: map[string]string{}}
 	status.OutboxNodes = waitForOutbox(status.UnreachableNodes)
@@ -55,6 +50,34 @@ func Fetch(
 	}
 	status.Erasure = erasure.BuildStatus(status, outboxNames, n.Config.GetErasureDeadline())
 	return status
+}
+
+// FetchLeader returns the status of the first coordinator that answers as the leader, or nil. It does not wait for the others.
+func FetchLeader(ctx context.Context, n *node.Node) *genpinv1.CoordinatorStatus {
+	ctx, cancel := context.WithTimeout(ctx, n.Timing.Extend(Timeout, 4))
+	defer cancel()
+	members := n.GetMembers().Coordinators.ListMembers()
+	statuses := make(chan *genpinv1.CoordinatorStatus, len(members))
+	for _, member := range members {
+		go func() {
+			status, _ := fetchCoordinator(ctx, n, member) // A member without a status is not the leader.
+			statuses <- status
+		}()
+	}
+	for range members {
+		if status := <-statuses; status.GetPublication() != nil {
+			return status
+		}
+	}
+	return nil
+}
+
+func fetchCoordinator(ctx context.Context, n *node.Node, member membership.Member) (*genpinv1.CoordinatorStatus, error) {
+	connection, err := n.DialNode(member.Name, member.Address)
+	if err != nil {
+		return nil, err
+	}
+	return genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
 }
 
 // startCalls calls all members at once. Its result waits for the answers, and adds each error to failures.

@@ -80,6 +80,7 @@ const (
 	RetainedBackfills              = 64        // ended backfills of each store whose retries get the original result
 	RetainedBackfillNames          = 1_000_000 // of ended backfills, which cannot be used again
 	RetainedReceipts               = 4096      // per stream; proportionally fewer above 512 streams in a partition
+	RetainedErasures               = 4096      // of each partition: Erase calls whose delayed attempts get the original receipt
 	RetainedOpenRequests           = 16_384    // of each partition: superseded OpenStream requests whose delayed attempts are refused
 	StreamIdleTimeout              = 7 * 24 * time.Hour
 	MaxStagedParts                 = 262_144 // of the uncommitted transactions of one partition

@@ -86,7 +86,7 @@ func (a *admission) checkWritablePartition(member *partitionMember) error {
 }
 
 // CheckSchema runs encode, and returns its refusal only under rules that were read linearizably.
-// An event that an older schema accepts is valid under every later one.
+// An event that only an older schema accepts writes what is dropped, which no read of a later generation returns.
 func (a *admission) CheckSchema(ctx context.Context, encode func(ingest.Rules) *apierror.Error) error {
 	if encode(a.buildRules(a.cuts.GetHead())) == nil {
 		return nil

@@ -24,6 +24,8 @@ type pendingAppend struct {
 	lastSequence uint64
 	// hasSequence is false for a checkpoint or a part, which take no sequence number and so have no receipt.
 	hasSequence bool
+	// erasure is set for an Erase call.
+	erasure *erasureCall
 }
 
 // appendService implements the methods of AppendService that take transactions.
@@ -69,15 +71,22 @@ func (s *appendService) Append(ctx context.Context, request *genpinv1.AppendRequ
 
 // startAppend decides on request and proposes what is new in it. After an error nothing was proposed.
 func (s *appendService) startAppend(ctx context.Context, member *partitionMember, request *genpinv1.AppendRequest) (*pendingAppend, error) {
-	return s.startEncodedAppend(ctx, member, request, func(encoder *ingest.Encoder, rules ingest.Rules, first int) *apierror.Error {
-		return encoder.EncodeAppend(rules, request, first)
-	})
+	return s.startEncodedAppend(ctx, member, request, newEventEncoding(request), member.planAppendLocked)
 }
 
-// startEncodedAppend is startAppend with the mutations that encode gives for the transactions from index first.
+// encodeFunc encodes the mutations of a request's transactions from index first.
+type encodeFunc func(encoder *ingest.Encoder, rules ingest.Rules, first int) *apierror.Error
+
+func newEventEncoding(request *genpinv1.AppendRequest) encodeFunc {
+	return func(encoder *ingest.Encoder, rules ingest.Rules, first int) *apierror.Error {
+		return encoder.EncodeAppend(rules, request, first)
+	}
+}
+
+// startEncodedAppend is startAppend with the mutations of encode, and the decision of planLocked.
 func (s *appendService) startEncodedAppend(
-	ctx context.Context, member *partitionMember, request *genpinv1.AppendRequest,
-	encode func(encoder *ingest.Encoder, rules ingest.Rules, first int) *apierror.Error,
+	ctx context.Context, member *partitionMember, request *genpinv1.AppendRequest, encode encodeFunc,
+	planLocked func(term *leaderTerm, request *genpinv1.AppendRequest, dataSize uint64) appendPlan,
 ) (*pendingAppend, error) {
 	pending := &pendingAppend{startTime: time.Now(), lastSequence: request.FirstSequence}
 	pending.hasSequence = len(request.Transactions) > 0 || request.Part.GetCommit()
@@ -96,25 +105,31 @@ func (s *appendService) startEncodedAppend(
 	encoder := ingest.AcquireEncoder(s.layout)
 	defer encoder.Release()
 	for skippedCount := 0; ; {
-		err := s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error {
+		// After a drop, the schema refuses events that the stream already has, so this error applies only to new ones.
+		encodingErr := s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error {
 			return encode(encoder, rules, skippedCount)
 		})
-		if err == nil {
-			err = s.paceInitialLoad(ctx, encoder.GetSize())
+		if encodingErr != nil && request.Stream == "" {
+			return nil, encodingErr
 		}
-		if err != nil {
-			return nil, err
+		if encodingErr == nil {
+			if err := s.paceInitialLoad(ctx, encoder.GetSize()); err != nil {
+				return nil, err
+			}
 		}
 		term, err := member.lockTermForAppend(ctx)
 		if err != nil {
 			return nil, err
 		}
-		plan := member.planAppendLocked(term, request, encoder.GetSize())
+		plan := planLocked(term, request, encoder.GetSize())
 		if plan.header != nil && plan.duplicateCount != skippedCount {
 			// The body must hold only the new transactions.
 			member.leaderMutex.Unlock()
 			skippedCount = plan.duplicateCount
 			continue
+		}
+		if encodingErr != nil && !plan.isDuplicate() {
+			plan = appendPlan{refusal: encodingErr}
 		}
 		if plan.header != nil {
 			err = member.proposeLocked(term, plan.header, &encoder.Builder)
@@ -130,7 +145,7 @@ func (s *appendService) startEncodedAppend(
 			continue
 		case plan.header != nil:
 			s.metrics.recordProposal(false, encoder)
-		case plan.refusal == nil:
+		case plan.isDuplicate():
 			pending.isDuplicate = true
 			s.metrics.duplicateRequests.Inc()
 		}
@@ -147,6 +162,8 @@ type appendPlan struct {
 	// awaitsParts is set for a commit whose parts are not all applied, so that their offsets are not known yet.
 	awaitsParts bool
 }
+
+func (p appendPlan) isDuplicate() bool { return p.header == nil && p.refusal == nil && !p.awaitsParts }
 
 // planAppendLocked decides on a request whose encoded body has dataSize.
 func (m *partitionMember) planAppendLocked(term *leaderTerm, request *genpinv1.AppendRequest, dataSize uint64) appendPlan {
@@ -181,7 +198,12 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 	}
 	response := &genpinv1.AppendResponse{Partition: uint32(m.index), Duplicate: p.isDuplicate}
 	isOffsetExact := true
-	if p.isDuplicate {
+	switch {
+	case p.isDuplicate && p.erasure != nil:
+		m.stateMutex.RLock()
+		response.Offset, isOffsetExact = m.state.FindErasureOffset(p.erasure.digest, p.erasure.marker)
+		m.stateMutex.RUnlock()
+	case p.isDuplicate:
 		m.stateMutex.RLock()
 		stream := m.state.Streams[p.stream]
 		if stream != nil && p.hasSequence {
@@ -193,7 +215,7 @@ func (p *pendingAppend) waitForResponse(ctx context.Context) (*genpinv1.AppendRe
 		if stream == nil {
 			return nil, m.refuseAfterCut(ctx, p.stream, partition.NewStreamNotFound(p.stream))
 		}
-	} else {
+	default:
 		response.Offset = p.offset
 	}
 	_, err := m.cuts.WaitForOffset(ctx, m.index, response.Offset)

@@ -15,8 +15,8 @@
 // # An append
 //
 //  1. The partition's leader validates the events against the schema, and converts them to the mutations that stores
-//     apply (package ingest). So nothing that is saved can be refused later. The schema only grows, so an old one can
-//     cause a wrong refusal but no wrong acceptance, and only a refusal needs the newest.
+//     apply (package ingest). So nothing that is saved can be refused later. Only a refusal needs the newest schema,
+//     and it does not apply to the transactions that the stream already has.
 //  2. It checks the stream's epoch and sequence numbers against a state that includes its own uncommitted proposals
 //     (package partition). Opening a stream raises its epoch, which fences the previous producer. A transaction that
 //     the log already has is not proposed again, and gets a receipt for the first copy.

@@ -1,7 +1,9 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
+	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -9,8 +11,13 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/clusterstatus"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
+	"github.com/bilmora/genpin/internal/outbox/partition"
+	"github.com/bilmora/genpin/internal/outbox/router"
+	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -20,24 +27,84 @@ const (
 	maxPreparationDelay = 500 * time.Millisecond
 )
 
-// Erase implements AppendService.
+// erasureCall is what the attempts of one Erase call have in common.
+type erasureCall struct {
+	digest []byte
+	marker uint64
+}
+
+// Erase implements AppendService. All calls with the same ids go to one partition, whose log orders them.
 func (s *appendService) Erase(ctx context.Context, request *genpinv1.EraseRequest) (*genpinv1.AppendResponse, error) {
 	converted, err := ingest.ConvertEraseRequest(request)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.prepareErasure(ctx, &genpinv1.PrepareErasureRequest{EntityIds: request.EntityIds}); err != nil {
+	head, err := s.groups.cuts.SyncHead(ctx)
+	if err == nil {
+		err = s.admission.checkSourceMarker(ctx, request.SourceMarker)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return s.Append(ctx, converted)
+	preparation := &genpinv1.PrepareErasureRequest{EntityIds: request.EntityIds}
+	if err := format.Require(head.FormatVersion, format.V5, "source_marker"); err != nil {
+		if request.SourceMarker != 0 {
+			return nil, err
+		}
+		if err := s.prepareErasure(ctx, preparation); err != nil {
+			return nil, err
+		}
+		return s.Append(ctx, converted)
+	}
+	call := &erasureCall{partition.ComputeErasureDigest(request.EntityIds), cmp.Or(request.SourceMarker, head.Generation)}
+	target := s.groups.partitionRoutes[binary.BigEndian.Uint64(call.digest)%uint64(s.node.Config.Outbox.PartitionCount)]
+	forwarded := &genpinv1.EraseRequest{EntityIds: request.EntityIds, SourceMarker: call.marker}
+	response, address, err := router.CallUnary(ctx, target.Route, forwarded, func() (*genpinv1.AppendResponse, error) {
+		if err := s.prepareErasure(ctx, preparation); err != nil {
+			return nil, err
+		}
+		return s.appendErasure(ctx, target.partition, converted, call)
+	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.Erase)
+	if err == nil {
+		response.LeaderAddress = cmp.Or(response.LeaderAddress, address)
+	} else if request.SourceMarker == 0 && apierror.GetReason(err) == apierror.StaleRequest {
+		// Only the caller knows whether it still needs this attempt, so this node does not take a new marker.
+		err = apierror.New(apierror.OutboxUnavailable, "the erasure has waited since generation %d, and was not applied; repeat the call", call.marker)
+	}
+	return response, err
+}
+
+// appendErasure appends request, unless member has an erasure that makes call a duplicate.
+func (s *appendService) appendErasure(
+	ctx context.Context, member *partitionMember, request *genpinv1.AppendRequest, call *erasureCall,
+) (*genpinv1.AppendResponse, error) {
+	release, err := s.admission.admitAppend(request)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	planLocked := func(term *leaderTerm, _ *genpinv1.AppendRequest, dataSize uint64) appendPlan {
+		if isDuplicate, refusal := term.CheckErasure(call.digest, call.marker); isDuplicate || refusal != nil {
+			return appendPlan{refusal: refusal}
+		}
+		header := term.NewHeader(nil, dataSize)
+		// Erase has waited until the head contains call.marker.
+		header.Erasure = &outboxpb.ErasureRecord{Digest: call.digest, HeadGeneration: member.cuts.GetHead().Generation}
+		return appendPlan{header: header}
+	}
+	pending, err := s.startEncodedAppend(ctx, member, request, newEventEncoding(request), planLocked)
+	if err != nil {
+		return nil, err
+	}
+	pending.erasure = call
+	return pending.waitForResponse(ctx)
 }
 
 // prepareErasure returns once no graph host in sync is still searching for the entities' rows. It ignores a host that it
 // cannot find or reach: that one searches when it applies the erasure, and falls behind meanwhile.
 func (s *appendService) prepareErasure(ctx context.Context, request *genpinv1.PrepareErasureRequest) error {
-	status := clusterstatus.Fetch(ctx, s.node, &genpinv1.GetStatusRequest{OmitSourceCheckpoints: true}, nil)
 	hosts := map[string]*genpinv1.ReplicaStatus{}
-	for _, replica := range status.FindLeader().GetReplicas() {
+	for _, replica := range clusterstatus.FetchLeader(ctx, s.node).GetReplicas() {
 		identity := replica.Report.GetIdentity()
 		if identity.GetStore() == genpinv1.Store_STORE_GRAPH && replica.IsConnected && !hosts[identity.Node].GetIsInSync() {
 			hosts[identity.Node] = replica

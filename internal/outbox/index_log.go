@@ -39,7 +39,7 @@ func (s *indexLogService) AppendIndexRows(
 	}
 	target := s.appends.groups.selectPartition(request.Stream)
 	response, _, err := router.CallUnary(ctx, target.Route, rows, func() (*genpinv1.AppendIndexRowsResponse, error) {
-		pending, err := s.appends.startEncodedAppend(ctx, target.partition, request, encode)
+		pending, err := s.appends.startEncodedAppend(ctx, target.partition, request, encode, target.partition.planAppendLocked)
 		if err != nil {
 			return nil, err
 		}

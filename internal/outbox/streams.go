@@ -107,7 +107,7 @@ func (s *streamService) CreateSourceMarker(ctx context.Context, request *genpinv
 		if err != nil {
 			return nil, err
 		}
-		return &genpinv1.CreateSourceMarkerResponse{Marker: head.Generation, HistoryId: head.HistoryId}, nil
+		return &genpinv1.CreateSourceMarkerResponse{Marker: head.Generation, HistoryId: head.HistoryId, FormatVersion: head.FormatVersion}, nil
 	}, genpinv1.NewAppendServiceClient, genpinv1.AppendServiceClient.CreateSourceMarker)
 	return response, err
 }

@@ -1447,8 +1447,10 @@ type EntryHeader struct {
 	Restored *RestoredStreams `protobuf:"bytes,9,opt,name=restored,proto3" json:"restored,omitempty"`
 	// Marks the boundary of the erasure round that this generation began. Such an entry has no body and no stream.
 	ErasureGeneration uint64 `protobuf:"varint,50,opt,name=erasure_generation,json=erasureGeneration,proto3" json:"erasure_generation,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set in the entry of an Erase call, from format version 5 on.
+	Erasure       *ErasureRecord `protobuf:"bytes,20,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *EntryHeader) Reset() {
@@ -1551,6 +1553,77 @@ func (x *EntryHeader) GetErasureGeneration() uint64 {
 	return 0
 }
 
+func (x *EntryHeader) GetErasure() *ErasureRecord {
+	if x != nil {
+		return x.Erasure
+	}
+	return nil
+}
+
+// ErasureRecord lets a partition recognize the delayed attempts of an Erase call.
+type ErasureRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the call's entity ids.
+	Digest []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The newest generation that the leader knew when it proposed the entry. The entry has a later one.
+	HeadGeneration uint64 `protobuf:"varint,2,opt,name=head_generation,json=headGeneration,proto3" json:"head_generation,omitempty"`
+	// That of the entry. Set only in a snapshot.
+	Offset        uint64 `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasureRecord) Reset() {
+	*x = ErasureRecord{}
+	mi := &file_outbox_peer_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureRecord) ProtoMessage() {}
+
+func (x *ErasureRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_outbox_peer_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureRecord.ProtoReflect.Descriptor instead.
+func (*ErasureRecord) Descriptor() ([]byte, []int) {
+	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *ErasureRecord) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ErasureRecord) GetHeadGeneration() uint64 {
+	if x != nil {
+		return x.HeadGeneration
+	}
+	return 0
+}
+
+func (x *ErasureRecord) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 type RestoredStreams struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Streams []*StreamRecord        `protobuf:"bytes,1,rep,name=streams,proto3" json:"streams,omitempty"`
@@ -1562,7 +1635,7 @@ type RestoredStreams struct {
 
 func (x *RestoredStreams) Reset() {
 	*x = RestoredStreams{}
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1647,7 @@ func (x *RestoredStreams) String() string {
 func (*RestoredStreams) ProtoMessage() {}
 
 func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[23]
+	mi := &file_outbox_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1660,7 @@ func (x *RestoredStreams) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoredStreams.ProtoReflect.Descriptor instead.
 func (*RestoredStreams) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{23}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RestoredStreams) GetStreams() []*StreamRecord {
@@ -1615,7 +1688,7 @@ type StagedPart struct {
 
 func (x *StagedPart) Reset() {
 	*x = StagedPart{}
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1627,7 +1700,7 @@ func (x *StagedPart) String() string {
 func (*StagedPart) ProtoMessage() {}
 
 func (x *StagedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[24]
+	mi := &file_outbox_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1640,7 +1713,7 @@ func (x *StagedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedPart.ProtoReflect.Descriptor instead.
 func (*StagedPart) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{24}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StagedPart) GetOffset() uint64 {
@@ -1692,7 +1765,7 @@ type StreamRecord struct {
 
 func (x *StreamRecord) Reset() {
 	*x = StreamRecord{}
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1704,7 +1777,7 @@ func (x *StreamRecord) String() string {
 func (*StreamRecord) ProtoMessage() {}
 
 func (x *StreamRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[25]
+	mi := &file_outbox_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1717,7 +1790,7 @@ func (x *StreamRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRecord.ProtoReflect.Descriptor instead.
 func (*StreamRecord) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{25}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StreamRecord) GetName() string {
@@ -1851,13 +1924,16 @@ type PartitionSnapshot struct {
 	// The highest EntryHeader.erasure_generation, and the offset of its first entry.
 	ErasureGeneration uint64 `protobuf:"varint,50,opt,name=erasure_generation,json=erasureGeneration,proto3" json:"erasure_generation,omitempty"`
 	ErasureOffset     uint64 `protobuf:"varint,51,opt,name=erasure_offset,json=erasureOffset,proto3" json:"erasure_offset,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The latest EntryHeader.erasure values, oldest first, and the highest head_generation of the earlier ones.
+	RecentErasures             []*ErasureRecord `protobuf:"bytes,20,rep,name=recent_erasures,json=recentErasures,proto3" json:"recent_erasures,omitempty"`
+	ForgottenErasureGeneration uint64           `protobuf:"varint,21,opt,name=forgotten_erasure_generation,json=forgottenErasureGeneration,proto3" json:"forgotten_erasure_generation,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *PartitionSnapshot) Reset() {
 	*x = PartitionSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1869,7 +1945,7 @@ func (x *PartitionSnapshot) String() string {
 func (*PartitionSnapshot) ProtoMessage() {}
 
 func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[26]
+	mi := &file_outbox_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1882,7 +1958,7 @@ func (x *PartitionSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionSnapshot.ProtoReflect.Descriptor instead.
 func (*PartitionSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{26}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartitionSnapshot) GetHistoryId() uint64 {
@@ -1941,6 +2017,20 @@ func (x *PartitionSnapshot) GetErasureOffset() uint64 {
 	return 0
 }
 
+func (x *PartitionSnapshot) GetRecentErasures() []*ErasureRecord {
+	if x != nil {
+		return x.RecentErasures
+	}
+	return nil
+}
+
+func (x *PartitionSnapshot) GetForgottenErasureGeneration() uint64 {
+	if x != nil {
+		return x.ForgottenErasureGeneration
+	}
+	return 0
+}
+
 // StagedCommit keeps the log from being trimmed between the first part of a transaction and its commit.
 type StagedCommit struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1952,7 +2042,7 @@ type StagedCommit struct {
 
 func (x *StagedCommit) Reset() {
 	*x = StagedCommit{}
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2054,7 @@ func (x *StagedCommit) String() string {
 func (*StagedCommit) ProtoMessage() {}
 
 func (x *StagedCommit) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[27]
+	mi := &file_outbox_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2067,7 @@ func (x *StagedCommit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedCommit.ProtoReflect.Descriptor instead.
 func (*StagedCommit) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{27}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StagedCommit) GetFirstPartOffset() uint64 {
@@ -2008,7 +2098,7 @@ type StreamSnapshot struct {
 
 func (x *StreamSnapshot) Reset() {
 	*x = StreamSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[28]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2110,7 @@ func (x *StreamSnapshot) String() string {
 func (*StreamSnapshot) ProtoMessage() {}
 
 func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[28]
+	mi := &file_outbox_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2123,7 @@ func (x *StreamSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamSnapshot.ProtoReflect.Descriptor instead.
 func (*StreamSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{28}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *StreamSnapshot) GetRecord() *StreamRecord {
@@ -2087,7 +2177,7 @@ type SequencerSnapshot struct {
 
 func (x *SequencerSnapshot) Reset() {
 	*x = SequencerSnapshot{}
-	mi := &file_outbox_peer_proto_msgTypes[29]
+	mi := &file_outbox_peer_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2189,7 @@ func (x *SequencerSnapshot) String() string {
 func (*SequencerSnapshot) ProtoMessage() {}
 
 func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_outbox_peer_proto_msgTypes[29]
+	mi := &file_outbox_peer_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2202,7 @@ func (x *SequencerSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SequencerSnapshot.ProtoReflect.Descriptor instead.
 func (*SequencerSnapshot) Descriptor() ([]byte, []int) {
-	return file_outbox_peer_proto_rawDescGZIP(), []int{29}
+	return file_outbox_peer_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SequencerSnapshot) GetHead() *Cut {
@@ -2271,7 +2361,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x11resume_generation\x18\a \x01(\x04R\x10resumeGeneration\x12\x1f\n" +
 	"\vis_internal\x18\b \x01(\bR\n" +
 	"isInternal\x12%\n" +
-	"\x0ereplaced_group\x18\t \x01(\tR\rreplacedGroup\"\xb5\x03\n" +
+	"\x0ereplaced_group\x18\t \x01(\tR\rreplacedGroup\"\xe9\x03\n" +
 	"\vEntryHeader\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1d\n" +
@@ -2284,7 +2374,12 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\ais_part\x18\a \x01(\bR\x06isPart\x12>\n" +
 	"\x0fcommitted_parts\x18\b \x03(\v2\x15.genpin.v1.StagedPartR\x0ecommittedParts\x126\n" +
 	"\brestored\x18\t \x01(\v2\x1a.genpin.v1.RestoredStreamsR\brestored\x12-\n" +
-	"\x12erasure_generation\x182 \x01(\x04R\x11erasureGeneration\"Z\n" +
+	"\x12erasure_generation\x182 \x01(\x04R\x11erasureGeneration\x122\n" +
+	"\aerasure\x18\x14 \x01(\v2\x18.genpin.v1.ErasureRecordR\aerasure\"h\n" +
+	"\rErasureRecord\x12\x16\n" +
+	"\x06digest\x18\x01 \x01(\fR\x06digest\x12'\n" +
+	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12\x16\n" +
+	"\x06offset\x18\x03 \x01(\x04R\x06offset\"Z\n" +
 	"\x0fRestoredStreams\x121\n" +
 	"\astreams\x18\x01 \x03(\v2\x17.genpin.v1.StreamRecordR\astreams\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"8\n" +
@@ -2312,7 +2407,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x12renewal_request_id\x18\x0e \x01(\x04R\x10renewalRequestId\x12?\n" +
 	"\x0emax_source_lag\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x10 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
-	"\x15is_write_set_declared\x18\x11 \x01(\bR\x12isWriteSetDeclared\"\x8a\x03\n" +
+	"\x15is_write_set_declared\x18\x11 \x01(\bR\x12isWriteSetDeclared\"\x8f\x04\n" +
 	"\x11PartitionSnapshot\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12*\n" +
@@ -2322,7 +2417,9 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x0estaged_commits\x18\x05 \x03(\v2\x17.genpin.v1.StagedCommitR\rstagedCommits\x12)\n" +
 	"\x10superseded_opens\x18\x06 \x03(\x06R\x0fsupersededOpens\x12-\n" +
 	"\x12erasure_generation\x182 \x01(\x04R\x11erasureGeneration\x12%\n" +
-	"\x0eerasure_offset\x183 \x01(\x04R\rerasureOffset\"_\n" +
+	"\x0eerasure_offset\x183 \x01(\x04R\rerasureOffset\x12A\n" +
+	"\x0frecent_erasures\x18\x14 \x03(\v2\x18.genpin.v1.ErasureRecordR\x0erecentErasures\x12@\n" +
+	"\x1cforgotten_erasure_generation\x18\x15 \x01(\x04R\x1aforgottenErasureGeneration\"_\n" +
 	"\fStagedCommit\x12*\n" +
 	"\x11first_part_offset\x18\x01 \x01(\x04R\x0ffirstPartOffset\x12#\n" +
 	"\rcommit_offset\x18\x02 \x01(\x04R\fcommitOffset\"\xe8\x01\n" +
@@ -2365,7 +2462,7 @@ func file_outbox_peer_proto_rawDescGZIP() []byte {
 	return file_outbox_peer_proto_rawDescData
 }
 
-var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_outbox_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_outbox_peer_proto_goTypes = []any{
 	(*ClaimEpochRequest)(nil),       // 0: genpin.v1.ClaimEpochRequest
 	(*ClaimEpochResponse)(nil),      // 1: genpin.v1.ClaimEpochResponse
@@ -2390,88 +2487,91 @@ var file_outbox_peer_proto_goTypes = []any{
 	(*PartialEntry)(nil),            // 20: genpin.v1.PartialEntry
 	(*BackfillRecord)(nil),          // 21: genpin.v1.BackfillRecord
 	(*EntryHeader)(nil),             // 22: genpin.v1.EntryHeader
-	(*RestoredStreams)(nil),         // 23: genpin.v1.RestoredStreams
-	(*StagedPart)(nil),              // 24: genpin.v1.StagedPart
-	(*StreamRecord)(nil),            // 25: genpin.v1.StreamRecord
-	(*PartitionSnapshot)(nil),       // 26: genpin.v1.PartitionSnapshot
-	(*StagedCommit)(nil),            // 27: genpin.v1.StagedCommit
-	(*StreamSnapshot)(nil),          // 28: genpin.v1.StreamSnapshot
-	(*SequencerSnapshot)(nil),       // 29: genpin.v1.SequencerSnapshot
-	(v1.Store)(0),                   // 30: genpin.v1.Store
-	(*v1.SourceProgress)(nil),       // 31: genpin.v1.SourceProgress
-	(*v1.Schema)(nil),               // 32: genpin.v1.Schema
-	(*v1.Epoch)(nil),                // 33: genpin.v1.Epoch
-	(*v1.Error)(nil),                // 34: genpin.v1.Error
-	(*v1.BackfillState)(nil),        // 35: genpin.v1.BackfillState
-	(*v1.CommitSpan)(nil),           // 36: genpin.v1.CommitSpan
-	(*v1.ErasureSchedule)(nil),      // 37: genpin.v1.ErasureSchedule
-	(v1.BackfillPhase)(0),           // 38: genpin.v1.BackfillPhase
-	(*durationpb.Duration)(nil),     // 39: google.protobuf.Duration
-	(*v1.WriteSet)(nil),             // 40: genpin.v1.WriteSet
+	(*ErasureRecord)(nil),           // 23: genpin.v1.ErasureRecord
+	(*RestoredStreams)(nil),         // 24: genpin.v1.RestoredStreams
+	(*StagedPart)(nil),              // 25: genpin.v1.StagedPart
+	(*StreamRecord)(nil),            // 26: genpin.v1.StreamRecord
+	(*PartitionSnapshot)(nil),       // 27: genpin.v1.PartitionSnapshot
+	(*StagedCommit)(nil),            // 28: genpin.v1.StagedCommit
+	(*StreamSnapshot)(nil),          // 29: genpin.v1.StreamSnapshot
+	(*SequencerSnapshot)(nil),       // 30: genpin.v1.SequencerSnapshot
+	(v1.Store)(0),                   // 31: genpin.v1.Store
+	(*v1.SourceProgress)(nil),       // 32: genpin.v1.SourceProgress
+	(*v1.Schema)(nil),               // 33: genpin.v1.Schema
+	(*v1.Epoch)(nil),                // 34: genpin.v1.Epoch
+	(*v1.Error)(nil),                // 35: genpin.v1.Error
+	(*v1.BackfillState)(nil),        // 36: genpin.v1.BackfillState
+	(*v1.CommitSpan)(nil),           // 37: genpin.v1.CommitSpan
+	(*v1.ErasureSchedule)(nil),      // 38: genpin.v1.ErasureSchedule
+	(v1.BackfillPhase)(0),           // 39: genpin.v1.BackfillPhase
+	(*durationpb.Duration)(nil),     // 40: google.protobuf.Duration
+	(*v1.WriteSet)(nil),             // 41: genpin.v1.WriteSet
 }
 var file_outbox_peer_proto_depIdxs = []int32{
 	6,  // 0: genpin.v1.ListSubscribersResponse.subscribers:type_name -> genpin.v1.Subscriber
-	30, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
+	31, // 1: genpin.v1.Subscriber.store:type_name -> genpin.v1.Store
 	14, // 2: genpin.v1.SyncCutsRequest.partitions:type_name -> genpin.v1.PartitionProgress
 	15, // 3: genpin.v1.PartitionProgress.positions:type_name -> genpin.v1.LogPosition
-	31, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
-	31, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
+	32, // 4: genpin.v1.LogPosition.oldest_source:type_name -> genpin.v1.SourceProgress
+	32, // 5: genpin.v1.LogPosition.sources:type_name -> genpin.v1.SourceProgress
 	18, // 6: genpin.v1.CutList.cuts:type_name -> genpin.v1.Cut
-	32, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
-	33, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
-	34, // 9: genpin.v1.CutList.blocker:type_name -> genpin.v1.Error
+	33, // 7: genpin.v1.CutList.head_schema:type_name -> genpin.v1.Schema
+	34, // 8: genpin.v1.CutList.head_lineage:type_name -> genpin.v1.Epoch
+	35, // 9: genpin.v1.CutList.blocker:type_name -> genpin.v1.Error
 	21, // 10: genpin.v1.Cut.backfills:type_name -> genpin.v1.BackfillRecord
-	30, // 11: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
-	32, // 12: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
-	35, // 13: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
+	31, // 11: genpin.v1.Cut.changed_stores:type_name -> genpin.v1.Store
+	33, // 12: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
+	36, // 13: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
 	19, // 14: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	36, // 15: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	37, // 15: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
 	20, // 16: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	30, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	33, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
-	37, // 19: genpin.v1.Cut.erasure:type_name -> genpin.v1.ErasureSchedule
-	31, // 20: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	31, // 21: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
+	31, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	34, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
+	38, // 19: genpin.v1.Cut.erasure:type_name -> genpin.v1.ErasureSchedule
+	32, // 20: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	32, // 21: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
 	15, // 22: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	30, // 23: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	38, // 24: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	25, // 25: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	24, // 26: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	23, // 27: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	25, // 28: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	38, // 29: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	39, // 30: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
-	40, // 31: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
-	15, // 32: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	28, // 33: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	27, // 34: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	25, // 35: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	24, // 36: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	18, // 37: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	32, // 38: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	35, // 39: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	33, // 40: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
-	11, // 41: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	12, // 42: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
-	16, // 43: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	9,  // 44: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	7,  // 45: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	4,  // 46: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	0,  // 47: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
-	2,  // 48: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	17, // 49: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	13, // 50: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
-	17, // 51: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	10, // 52: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	8,  // 53: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	5,  // 54: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	1,  // 55: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
-	3,  // 56: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	49, // [49:57] is the sub-list for method output_type
-	41, // [41:49] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	31, // 23: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	39, // 24: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	26, // 25: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	25, // 26: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	24, // 27: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	23, // 28: genpin.v1.EntryHeader.erasure:type_name -> genpin.v1.ErasureRecord
+	26, // 29: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	39, // 30: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	40, // 31: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
+	41, // 32: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
+	15, // 33: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	29, // 34: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	28, // 35: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	23, // 36: genpin.v1.PartitionSnapshot.recent_erasures:type_name -> genpin.v1.ErasureRecord
+	26, // 37: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	25, // 38: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	18, // 39: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	33, // 40: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	36, // 41: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	34, // 42: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
+	11, // 43: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	12, // 44: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
+	16, // 45: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	9,  // 46: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	7,  // 47: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	4,  // 48: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	0,  // 49: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
+	2,  // 50: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	17, // 51: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	13, // 52: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
+	17, // 53: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	10, // 54: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	8,  // 55: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	5,  // 56: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	1,  // 57: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
+	3,  // 58: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	51, // [51:59] is the sub-list for method output_type
+	43, // [43:51] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_outbox_peer_proto_init() }
@@ -2485,7 +2585,7 @@ func file_outbox_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_outbox_peer_proto_rawDesc), len(file_outbox_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

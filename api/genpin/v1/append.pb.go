@@ -805,8 +805,12 @@ func (x *EraseEntity) GetId() string {
 }
 
 type EraseRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	EntityIds     []string               `protobuf:"bytes,1,rep,name=entity_ids,json=entityIds,proto3" json:"entity_ids,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	EntityIds []string               `protobuf:"bytes,1,rep,name=entity_ids,json=entityIds,proto3" json:"entity_ids,omitempty"`
+	// From a CreateSourceMarker call before the first attempt. The request is a duplicate if Erase has erased the same ids
+	// since then, so a delayed attempt deletes no later write. It gets STALE_REQUEST if that is no longer known.
+	// With 0, the node creates a marker when the request arrives. It needs format version 5.
+	SourceMarker  uint64 `protobuf:"varint,2,opt,name=source_marker,json=sourceMarker,proto3" json:"source_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -846,6 +850,13 @@ func (x *EraseRequest) GetEntityIds() []string {
 		return x.EntityIds
 	}
 	return nil
+}
+
+func (x *EraseRequest) GetSourceMarker() uint64 {
+	if x != nil {
+		return x.SourceMarker
+	}
+	return 0
 }
 
 // PutFeatures replaces one group of one entity.
@@ -2077,7 +2088,9 @@ type CreateSourceMarkerResponse struct {
 	// A new generation, which holds every append that was acknowledged before the call.
 	Marker uint64 `protobuf:"varint,1,opt,name=marker,proto3" json:"marker,omitempty"`
 	// Identifies the cluster's history, which is new after a restore. It is 0 from an outbox of release 1f8b8a7.
-	HistoryId     uint64 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	HistoryId uint64 `protobuf:"varint,2,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// That of the generation marker, or 0 from an outbox that supports at most version 4.
+	FormatVersion uint32 `protobuf:"varint,3,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2122,6 +2135,13 @@ func (x *CreateSourceMarkerResponse) GetMarker() uint64 {
 func (x *CreateSourceMarkerResponse) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *CreateSourceMarkerResponse) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
 	}
 	return 0
 }
@@ -3159,10 +3179,11 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\ferase_entity\x18\x11 \x01(\v2\x16.genpin.v1.EraseEntityH\x00R\veraseEntityB\b\n" +
 	"\x06change\"\x1d\n" +
 	"\vEraseEntity\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"-\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"R\n" +
 	"\fEraseRequest\x12\x1d\n" +
 	"\n" +
-	"entity_ids\x18\x01 \x03(\tR\tentityIds\"\x90\x01\n" +
+	"entity_ids\x18\x01 \x03(\tR\tentityIds\x12#\n" +
+	"\rsource_marker\x18\x02 \x01(\x04R\fsourceMarker\"\x90\x01\n" +
 	"\vPutFeatures\x12\x1b\n" +
 	"\tentity_id\x18\x01 \x01(\tR\bentityId\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12/\n" +
@@ -3250,11 +3271,12 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
 	"\x14DeleteStreamResponse\"\x1b\n" +
-	"\x19CreateSourceMarkerRequest\"S\n" +
+	"\x19CreateSourceMarkerRequest\"z\n" +
 	"\x1aCreateSourceMarkerResponse\x12\x16\n" +
 	"\x06marker\x18\x01 \x01(\x04R\x06marker\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x02 \x01(\x04R\thistoryId\"\x9a\x01\n" +
+	"history_id\x18\x02 \x01(\x04R\thistoryId\x12%\n" +
+	"\x0eformat_version\x18\x03 \x01(\rR\rformatVersion\"\x9a\x01\n" +
 	"\x10ListItemsRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12%\n" +

@@ -52,8 +52,8 @@ type AppendServiceClient interface {
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// StreamAppends pipelines the requests of one stream. Responses arrive in request order; the first failure ends the call.
 	StreamAppends(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[AppendRequest, AppendResponse], error)
-	// Erase is a one-off Append of one transaction with an erase_entity for each id. It first waits until the graph hosts
-	// have found the entities' rows, so that publication need not. It can be repeated, and then continues to wait.
+	// Erase appends one transaction with an erase_entity for each id. It first waits until the graph hosts have found the
+	// entities' rows, so that publication need not. It can be repeated with the same source_marker, and then continues to wait.
 	Erase(ctx context.Context, in *EraseRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// OpenStream creates a stream, or starts its next epoch, which fences the previous producer.
 	OpenStream(ctx context.Context, in *OpenStreamRequest, opts ...grpc.CallOption) (*StreamState, error)
@@ -258,8 +258,8 @@ type AppendServiceServer interface {
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
 	// StreamAppends pipelines the requests of one stream. Responses arrive in request order; the first failure ends the call.
 	StreamAppends(grpc.BidiStreamingServer[AppendRequest, AppendResponse]) error
-	// Erase is a one-off Append of one transaction with an erase_entity for each id. It first waits until the graph hosts
-	// have found the entities' rows, so that publication need not. It can be repeated, and then continues to wait.
+	// Erase appends one transaction with an erase_entity for each id. It first waits until the graph hosts have found the
+	// entities' rows, so that publication need not. It can be repeated with the same source_marker, and then continues to wait.
 	Erase(context.Context, *EraseRequest) (*AppendResponse, error)
 	// OpenStream creates a stream, or starts its next epoch, which fences the previous producer.
 	OpenStream(context.Context, *OpenStreamRequest) (*StreamState, error)

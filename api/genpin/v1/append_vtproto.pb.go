@@ -759,6 +759,11 @@ func (m *EraseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceMarker != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceMarker))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.EntityIds) > 0 {
 		for iNdEx := len(m.EntityIds) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.EntityIds[iNdEx])
@@ -1880,6 +1885,11 @@ func (m *CreateSourceMarkerResponse) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.HistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
@@ -3076,6 +3086,9 @@ func (m *EraseRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.SourceMarker != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceMarker))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3516,6 +3529,9 @@ func (m *CreateSourceMarkerResponse) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.FormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5531,6 +5547,25 @@ func (m *EraseRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.EntityIds = append(m.EntityIds, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceMarker", wireType)
+			}
+			m.SourceMarker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceMarker |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8386,6 +8421,25 @@ func (m *CreateSourceMarkerResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+			}
+			m.FormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12356,6 +12410,25 @@ func (m *EraseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.EntityIds = append(m.EntityIds, stringValue)
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceMarker", wireType)
+			}
+			m.SourceMarker = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceMarker |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15360,6 +15433,25 @@ func (m *CreateSourceMarkerResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FormatVersion", wireType)
+			}
+			m.FormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -63,27 +63,33 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 	}
 	encoder := ingest.AcquireEncoder(s.config.Layout)
 	defer encoder.Release()
-	err = s.config.Admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.EncodeChunk(rules, chunk) })
-	if err == nil && backfill.ReplacedGroup != "" {
-		err = checkReplacedGroup(chunk, backfill.ReplacedGroup)
+	// A staged chunk can fail these checks later, after a drop or the deletion of its live stream.
+	checkErr := s.config.Admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.EncodeChunk(rules, chunk) })
+	if checkErr == nil && backfill.ReplacedGroup != "" {
+		checkErr = checkReplacedGroup(chunk, backfill.ReplacedGroup)
 	}
-	if err == nil && chunk.LiveStream != "" {
-		err = s.checkLiveStream(ctx, chunk)
+	if checkErr == nil && chunk.LiveStream != "" {
+		checkErr = s.checkLiveStream(ctx, chunk)
 	}
-	if err != nil {
-		return nil, err
+	var term Term
+	if checkErr == nil {
+		term, err = s.lockTermForChunk(ctx, chunk)
+	} else {
+		term, err = s.config.Bulk.LockTerm(ctx)
 	}
-	term, err := s.lockTermForChunk(ctx, chunk)
 	if err != nil {
 		return nil, err
 	}
 	record, refusal := term.PlanChunk(chunk)
-	if record != nil {
+	switch {
+	case record == nil && refusal == nil:
+		refusal = errDuplicateChunk
+	case checkErr != nil:
+		refusal = checkErr
+	case record != nil:
 		if err = term.Propose(record, &encoder.Builder); err == nil {
 			s.config.RecordProposal(encoder)
 		}
-	} else if refusal == nil {
-		refusal = errDuplicateChunk
 	}
 	// The response uses only the records of the decision, because a later backfill may replace them before it is sent.
 	staged := term.GetBackfillRecord(chunk.Store, chunk.BeginGeneration)

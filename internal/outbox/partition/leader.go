@@ -24,6 +24,7 @@ type Leader struct {
 	byteCount       uint64
 	maxExpiredEpoch uint64
 	supersededOpens supersededOpens
+	erasures        recentErasures
 	streams         map[string]leaderStream
 	// stagedPartCount and checkpointBytes are sums over streams. Their limits bound the size of a snapshot.
 	stagedPartCount uint64
@@ -40,6 +41,7 @@ func NewLeader(state *State, historyID uint64) *Leader {
 	leader := &Leader{
 		historyID: historyID, byteCount: state.GetEnd().ByteCount, maxExpiredEpoch: state.maxExpiredEpoch,
 		streams: make(map[string]leaderStream, len(state.Streams)), supersededOpens: slices.Clone(state.supersededOpens),
+		erasures: state.erasures.clone(),
 	}
 	for _, stream := range state.Streams {
 		leader.addStream(stream.Record, stream.ActivityTime)
@@ -66,6 +68,7 @@ func (l *Leader) NewHeader(record *outboxpb.StreamRecord, dataSize uint64) *outb
 // RecordProposal accounts for an entry that was appended to the leader's log.
 func (l *Leader) RecordProposal(header *outboxpb.EntryHeader, now time.Time) {
 	l.byteCount = max(l.byteCount, header.ByteCount)
+	l.erasures.applyEntry(0, header) // The offset is not known yet.
 	for _, name := range header.ExpiredStreams {
 		l.maxExpiredEpoch = max(l.maxExpiredEpoch, l.streams[name].record.GetEpoch())
 		l.supersededOpens.recordReplacement(l.GetRecord(name), nil)

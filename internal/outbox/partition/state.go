@@ -82,6 +82,7 @@ type State struct {
 	ErasureGeneration, ErasureOffset uint64
 
 	supersededOpens supersededOpens
+	erasures        recentErasures
 	// positions is ascending, and its last element is the newest data entry.
 	positions []Position
 	// sources are the elements of Streams that follow a source.
@@ -118,6 +119,7 @@ func (s *State) ListPositionsAfter(offset uint64) []Position {
 // Apply applies the entry at offset. It retains header.Stream.
 func (s *State) Apply(offset uint64, header *outboxpb.EntryHeader, now time.Time) {
 	s.HistoryID = header.HistoryId
+	s.erasures.applyEntry(offset, header)
 	hasSourceChanged := header.Stream.GetSourceMarker() != 0
 	for _, name := range header.ExpiredStreams {
 		if stream := s.Streams[name]; stream != nil {
@@ -289,6 +291,7 @@ func (s *State) EncodeSnapshot() ([]byte, error) {
 	snapshot := outboxpb.PartitionSnapshot{
 		HistoryId: s.HistoryID, MaxExpiredEpoch: s.maxExpiredEpoch, Positions: EncodePositions(s.positions), StagedCommits: s.stagedCommits,
 		SupersededOpens: s.supersededOpens, ErasureGeneration: s.ErasureGeneration, ErasureOffset: s.ErasureOffset,
+		RecentErasures: s.erasures.records, ForgottenErasureGeneration: s.erasures.forgottenGeneration,
 	}
 	// A list for each position could exceed the size limit of a snapshot. DecodeSnapshot derives the last one.
 	for _, position := range snapshot.Positions {
@@ -321,6 +324,7 @@ func DecodeSnapshot(data []byte, now time.Time) (*State, error) {
 	state.ErasureGeneration = snapshot.ErasureGeneration
 	state.ErasureOffset = snapshot.ErasureOffset
 	state.supersededOpens = snapshot.SupersededOpens
+	state.erasures = recentErasures{snapshot.RecentErasures, snapshot.ForgottenErasureGeneration}
 	if len(snapshot.Positions) > 0 {
 		state.positions = DecodePositions(snapshot.Positions)
 	}

@@ -35,6 +35,8 @@ class Call:
         self.preferred = preferred
         self.is_local = False
         """Whether this is a read with a lease or a max_staleness."""
+        self.is_repeatable = True
+        """False for a request that is not idempotent, which gets only one attempt."""
         self.stream = ""
         """The stream of a producer's append."""
         self.leader_check_time = math.inf
@@ -72,7 +74,7 @@ class Call:
             self.attempt_count += 1
             self._awaited.append(endpoint)
             late_seconds = math.inf
-            if len(self.pool.endpoints) > 1:
+            if len(self.pool.endpoints) > 1 and self.is_repeatable:
                 late_seconds = self.pool.get_late_seconds(now, endpoint.distance, self.is_local)
             self.wake_time = min(now + max(late_seconds, now - self._start_time), self.deadline)
         return endpoint
@@ -105,6 +107,9 @@ class Call:
         self._failed.append(endpoint)
         if self._last_error is None or _get_specificity(error) >= _get_specificity(self._last_error):
             self._last_error = error
+        if not self.is_repeatable:
+            self.outcome = error
+            return None
         is_shed = error.reason == "OVERLOADED" and self.method == READ_METHOD
         if is_shed or error.reason in _REJECTION_REASONS:
             return self._handle_rejection(endpoint, is_shed, now)

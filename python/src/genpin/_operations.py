@@ -5,7 +5,7 @@ An operation is a generator. It yields each Call to run, and each Wait, and cont
 
 import time
 from collections import deque
-from collections.abc import Generator, Mapping, Sequence
+from collections.abc import Callable, Generator, Mapping, Sequence
 from concurrent.futures import Future
 from dataclasses import dataclass
 from typing import TypeVar
@@ -105,6 +105,16 @@ def run_call(call: Call, response_type: type[Response]) -> Operation[Response]:
         raise call.outcome
     assert call.outcome is not None
     return response_type.FromString(call.outcome)
+
+
+def repeat_while_stale(create_operation: Callable[[], Operation[Result]]) -> Operation[Result]:
+    """Run an operation that reads a version and sends a change that expects it, until the version is accepted."""
+    while True:
+        try:
+            return (yield from create_operation())
+        except GenpinError as error:
+            if error.reason != "STALE_REQUEST":
+                raise
 
 
 class Cluster:

@@ -10,7 +10,7 @@ from genpin._call import Call
 from genpin._errors import GenpinError, InvalidArgumentError, StreamFencedError, new_unknown_outcome_error
 from genpin._events import Event
 from genpin._fork import get_fork_count
-from genpin._operations import Cluster, Operation, OperationQueue, run_call
+from genpin._operations import Cluster, Operation, OperationQueue, repeat_while_stale, run_call
 from genpin._results import Receipt
 from genpin._values import ID, format_id
 from genpin.v1 import append_pb2
@@ -20,6 +20,8 @@ Item = TypeVar("Item")
 _MAX_SOURCE_STATUS_BYTES = 256
 _MAX_CONSUMED_ITERATOR_COUNT = 1024
 _MAX_FAILED_OPEN_COUNT = 4096
+# The format version from which the outbox recognizes the delayed attempts of an erasure.
+_FENCED_ERASURE_FORMAT_VERSION = 5
 # These prove that the attempt which got one had no effect.
 _REFUSAL_REASONS = (
     "INVALID_ARGUMENT",
@@ -267,9 +269,23 @@ def delete_stream(cluster: Cluster, stream: str) -> Operation[None]:
 
 
 def erase_entities(cluster: Cluster, entity_ids: Iterable[ID]) -> Operation[Receipt]:
-    """Erase entities in one transaction, which is safe to repeat."""
-    request = append_pb2.EraseRequest(entity_ids=[format_id("entity_ids", entity_id) for entity_id in entity_ids])
-    response = yield from cluster.call_outbox("Erase", request, append_pb2.AppendResponse, cluster.get_deadline())
+    """Erase entities in one transaction. No attempt takes effect after the call has succeeded."""
+    formatted_ids = [format_id("entity_ids", entity_id) for entity_id in entity_ids]
+    deadline = cluster.get_deadline()
+    return (yield from repeat_while_stale(lambda: _erase_after_marker(cluster, formatted_ids, deadline)))
+
+
+def _erase_after_marker(cluster: Cluster, entity_ids: list[str], deadline: float) -> Operation[Receipt]:
+    marker_request = append_pb2.CreateSourceMarkerRequest()
+    marker_call = yield from cluster.create_outbox_call("CreateSourceMarker", marker_request, deadline)
+    marker = yield from run_call(marker_call, append_pb2.CreateSourceMarkerResponse)
+    is_fenced = marker.format_version >= _FENCED_ERASURE_FORMAT_VERSION
+    request = append_pb2.EraseRequest(entity_ids=entity_ids, source_marker=marker.marker if is_fenced else 0)
+    # The node that got the last attempt has probably answered it.
+    preferred = next((endpoint.address for endpoint in reversed(marker_call.list_awaited())), "")
+    call = yield from cluster.create_outbox_call("Erase", request, deadline, preferred)
+    call.is_repeatable = is_fenced
+    response = yield from run_call(call, append_pb2.AppendResponse)
     return Receipt(response.generation, response.session_token, response.partition, response.offset)
 
 

@@ -130,10 +130,12 @@ class EraseEntity(_message.Message):
     def __init__(self, id: _Optional[str] = ...) -> None: ...
 
 class EraseRequest(_message.Message):
-    __slots__ = ("entity_ids",)
+    __slots__ = ("entity_ids", "source_marker")
     ENTITY_IDS_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_MARKER_FIELD_NUMBER: _ClassVar[int]
     entity_ids: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, entity_ids: _Optional[_Iterable[str]] = ...) -> None: ...
+    source_marker: int
+    def __init__(self, entity_ids: _Optional[_Iterable[str]] = ..., source_marker: _Optional[int] = ...) -> None: ...
 
 class PutFeatures(_message.Message):
     __slots__ = ("entity_id", "group", "values", "packed_row")
@@ -326,12 +328,14 @@ class CreateSourceMarkerRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class CreateSourceMarkerResponse(_message.Message):
-    __slots__ = ("marker", "history_id")
+    __slots__ = ("marker", "history_id", "format_version")
     MARKER_FIELD_NUMBER: _ClassVar[int]
     HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
+    FORMAT_VERSION_FIELD_NUMBER: _ClassVar[int]
     marker: int
     history_id: int
-    def __init__(self, marker: _Optional[int] = ..., history_id: _Optional[int] = ...) -> None: ...
+    format_version: int
+    def __init__(self, marker: _Optional[int] = ..., history_id: _Optional[int] = ..., format_version: _Optional[int] = ...) -> None: ...
 
 class ListItemsRequest(_message.Message):
     __slots__ = ("store", "shard", "min_generation", "only_invalid")
