@@ -13,16 +13,18 @@ import (
 )
 
 func TestStatusListsReplicasThatNeverReported(t *testing.T) {
-	config := nodetest.NewConfig(t, cluster.Shape{})
-	name := config.Coordinators[0].Name
-	nodetest.Start(t, config, name, Run, nil)
-	member := genpinv1.NewCoordinatorServiceClient(nodetest.Dial(t, config, name))
-	require.Eventually(t, func() bool {
-		status, _ := member.GetCoordinatorStatus(t.Context(), &genpinv1.GetCoordinatorStatusRequest{})
-		return slices.ContainsFunc(status.GetReplicas(), func(replica *genpinv1.ReplicaStatus) bool {
-			return replica.Report.Identity.Node == config.Stores.Graph.Replicas[0].Name && !replica.IsConnected && !replica.IsInSync
-		})
-	}, time.Minute, 20*time.Millisecond)
+	nodetest.Simulate(t, func(t *testing.T) {
+		config := nodetest.NewConfig(t, cluster.Shape{})
+		name := config.Coordinators[0].Name
+		nodetest.Start(t, config, name, Run, nil)
+		member := genpinv1.NewCoordinatorServiceClient(nodetest.Dial(t, config, name))
+		require.Eventually(t, func() bool {
+			status, _ := member.GetCoordinatorStatus(t.Context(), &genpinv1.GetCoordinatorStatusRequest{})
+			return slices.ContainsFunc(status.GetReplicas(), func(replica *genpinv1.ReplicaStatus) bool {
+				return replica.Report.Identity.Node == config.Stores.Graph.Replicas[0].Name && !replica.IsConnected && !replica.IsInSync
+			})
+		}, time.Minute, 20*time.Millisecond)
+	})
 }
 
 func TestDrainedHostIsNotAbsent(t *testing.T) {

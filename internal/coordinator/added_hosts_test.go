@@ -13,32 +13,34 @@ import (
 )
 
 func TestLostAddedHostIsKnownToTheNextLeader(t *testing.T) {
-	config := nodetest.NewConfig(t, cluster.Shape{})
-	name := config.Coordinators[0].Name
-	instance := nodetest.Start(t, config, name, Run, nil)
-	connection := nodetest.Dial(t, config, name)
-	getStatus := func() *genpinv1.CoordinatorStatus {
-		status, _ := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(t.Context(), &genpinv1.GetCoordinatorStatusRequest{})
-		return status
-	}
-	require.Eventually(t, func() bool {
-		if stream, err := genpinv1.NewHostServiceClient(connection).ReportHostProgress(t.Context()); err == nil {
-			_ = stream.Send(&genpinv1.HostReport{Identity: &genpinv1.ReplicaIdentity{Node: "added", Store: graphStore}, ConfiguredShards: []uint32{0}})
-			_, _ = stream.Recv()
+	nodetest.Simulate(t, func(t *testing.T) {
+		config := nodetest.NewConfig(t, cluster.Shape{})
+		name := config.Coordinators[0].Name
+		instance := nodetest.Start(t, config, name, Run, nil)
+		connection := nodetest.Dial(t, config, name)
+		getStatus := func() *genpinv1.CoordinatorStatus {
+			status, _ := genpinv1.NewCoordinatorServiceClient(connection).GetCoordinatorStatus(t.Context(), &genpinv1.GetCoordinatorStatusRequest{})
+			return status
 		}
-		return getStatus().GetPlacementVersion() > 0
-	}, time.Minute, 20*time.Millisecond)
-	instance.Stop()
+		require.Eventually(t, func() bool {
+			if stream, err := genpinv1.NewHostServiceClient(connection).ReportHostProgress(t.Context()); err == nil {
+				_ = stream.Send(&genpinv1.HostReport{Identity: &genpinv1.ReplicaIdentity{Node: "added", Store: graphStore}, ConfiguredShards: []uint32{0}})
+				_, _ = stream.Recv()
+			}
+			return getStatus().GetPlacementVersion() > 0
+		}, time.Minute, 20*time.Millisecond)
+		instance.Stop()
 
-	nodetest.Start(t, config, name, Run, nil)
-	isListed := func() bool {
-		return slices.ContainsFunc(getStatus().GetReplicas(), func(replica *genpinv1.ReplicaStatus) bool { return replica.Report.Identity.Node == "added" })
-	}
-	require.Eventually(t, isListed, time.Minute, 20*time.Millisecond)
-	require.Eventually(t, func() bool {
-		_, err := genpinv1.NewPlacementServiceClient(connection).MoveShards(t.Context(), &genpinv1.MoveShardsRequest{From: []string{"added"}, WithoutReplacement: true})
-		return err == nil && !isListed()
-	}, time.Minute, 20*time.Millisecond)
+		nodetest.Start(t, config, name, Run, nil)
+		isListed := func() bool {
+			return slices.ContainsFunc(getStatus().GetReplicas(), func(replica *genpinv1.ReplicaStatus) bool { return replica.Report.Identity.Node == "added" })
+		}
+		require.Eventually(t, isListed, time.Minute, 20*time.Millisecond)
+		require.Eventually(t, func() bool {
+			_, err := genpinv1.NewPlacementServiceClient(connection).MoveShards(t.Context(), &genpinv1.MoveShardsRequest{From: []string{"added"}, WithoutReplacement: true})
+			return err == nil && !isListed()
+		}, time.Minute, 20*time.Millisecond)
+	})
 }
 
 func TestAddedHostIsRecordedWithoutOverridingItsClusterFile(t *testing.T) {

@@ -29,30 +29,32 @@ func (o scriptedOutbox) SyncHead(ctx context.Context, request *genpinv1.SyncHead
 }
 
 func TestNewSequencerIsFoundDuringACallToTheSilentOne(t *testing.T) {
-	config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: 3})
-	errNotLeader := apierror.New(apierror.NotLeader, "no leader is known")
-	// silentCall is the context of the latest call to the old leader.
-	var silentCall, refusedDuring atomic.Pointer[context.Context]
-	var answerCount atomic.Int32
-	staySilent := func(ctx context.Context) error {
-		silentCall.Store(&ctx)
-		<-ctx.Done()
-		return ctx.Err()
-	}
-	// The new leader is elected between two of its calls that arrive during one call to the old leader.
-	becomeLeader := func(context.Context) error {
-		current := silentCall.Load()
-		if answerCount.Load() == 0 && (current == nil || (*current).Err() != nil || refusedDuring.Swap(current) != current) {
-			return errNotLeader
+	nodetest.Simulate(t, func(t *testing.T) {
+		config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: 3})
+		errNotLeader := apierror.New(apierror.NotLeader, "no leader is known")
+		// silentCall is the context of the latest call to the old leader.
+		var silentCall, refusedDuring atomic.Pointer[context.Context]
+		var answerCount atomic.Int32
+		staySilent := func(ctx context.Context) error {
+			silentCall.Store(&ctx)
+			<-ctx.Done()
+			return ctx.Err()
 		}
-		answerCount.Add(1)
-		return nil
-	}
-	for index, intercept := range []func(context.Context) error{staySilent, func(context.Context) error { return errNotLeader }, becomeLeader} {
-		nodetest.StartServices(t, config, config.Outbox.Sets[0].Nodes[index].Name, func(n *node.Node) {
-			genpinv1.RegisterOutboxServiceServer(n.GRPC, scriptedOutbox{intercept: intercept})
-		})
-	}
-	nodetest.Start(t, config, config.Coordinators[0].Name, Run, nil)
-	require.Eventually(t, func() bool { return answerCount.Load() > 1 }, time.Minute, 10*time.Millisecond)
+		// The new leader is elected between two of its calls that arrive during one call to the old leader.
+		becomeLeader := func(context.Context) error {
+			current := silentCall.Load()
+			if answerCount.Load() == 0 && (current == nil || (*current).Err() != nil || refusedDuring.Swap(current) != current) {
+				return errNotLeader
+			}
+			answerCount.Add(1)
+			return nil
+		}
+		for index, intercept := range []func(context.Context) error{staySilent, func(context.Context) error { return errNotLeader }, becomeLeader} {
+			nodetest.StartServices(t, config, config.Outbox.Sets[0].Nodes[index].Name, func(n *node.Node) {
+				genpinv1.RegisterOutboxServiceServer(n.GRPC, scriptedOutbox{intercept: intercept})
+			})
+		}
+		nodetest.Start(t, config, config.Coordinators[0].Name, Run, nil)
+		require.Eventually(t, func() bool { return answerCount.Load() > 1 }, time.Minute, 10*time.Millisecond)
+	})
 }

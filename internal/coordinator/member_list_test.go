@@ -25,24 +25,25 @@ func (o lineObserver) Write(line []byte) (int, error) {
 }
 
 func TestCoordinatorWithAnotherMemberListLogsTheDifference(t *testing.T) {
-	t.Parallel()
-	config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
-	nodetest.Start(t, config, "coordinator-1", Run, vfs.NewMem())
-	ownConfig := *config
-	ownConfig.Coordinators = config.Coordinators[:2]
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	var refusal string
-	var once sync.Once
-	output := lineObserver(func(line string) {
-		if strings.Contains(line, "a peer refuses this member") {
-			once.Do(func() { refusal = line })
-			cancel()
-		}
+	nodetest.Simulate(t, func(t *testing.T) {
+		config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
+		nodetest.Start(t, config, "coordinator-1", Run, vfs.NewMem())
+		ownConfig := *config
+		ownConfig.Coordinators = config.Coordinators[:2]
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		var refusal string
+		var once sync.Once
+		output := lineObserver(func(line string) {
+			if strings.Contains(line, "a peer refuses this member") {
+				once.Do(func() { refusal = line })
+				cancel()
+			}
+		})
+		n, err := node.New(&ownConfig, "coordinator-0", node.Options{FS: vfs.NewMem(), Network: nodetest.GetNetwork(), LogHandler: slog.NewTextHandler(output, nil)})
+		require.NoError(t, err)
+		require.NoError(t, n.Run(ctx, Run))
+		require.Contains(t, refusal, "IDENTITY_MISMATCH")
+		require.Contains(t, refusal, "coordinator-0,coordinator-1,coordinator-2")
 	})
-	n, err := node.New(&ownConfig, "coordinator-0", node.Options{FS: vfs.NewMem(), LogHandler: slog.NewTextHandler(output, nil)})
-	require.NoError(t, err)
-	require.NoError(t, n.Run(ctx, Run))
-	require.Contains(t, refusal, "IDENTITY_MISMATCH")
-	require.Contains(t, refusal, "coordinator-0,coordinator-1,coordinator-2")
 }

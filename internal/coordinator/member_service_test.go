@@ -45,30 +45,32 @@ func reportFixedProgress(ctx context.Context, member genpinv1.CoordinatorService
 }
 
 func TestFollowerWithoutMajorityReturnsTheLastPublication(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
-	nodetest.StartServices(t, config, config.Outbox.Sets[0].Nodes[0].Name, func(n *node.Node) {
-		genpinv1.RegisterOutboxServiceServer(n.GRPC, fixedOutbox{})
-	})
-	var instances []*nodetest.Instance
-	for _, spec := range config.Coordinators {
-		instances = append(instances, nodetest.Start(t, config, spec.Name, Run, nil))
-		for store := range getShardCounts(config) {
-			go reportFixedProgress(ctx, genpinv1.NewCoordinatorServiceClient(nodetest.Dial(t, config, spec.Name)), store)
+	nodetest.Simulate(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
+		nodetest.StartServices(t, config, config.Outbox.Sets[0].Nodes[0].Name, func(n *node.Node) {
+			genpinv1.RegisterOutboxServiceServer(n.GRPC, fixedOutbox{})
+		})
+		var instances []*nodetest.Instance
+		for _, spec := range config.Coordinators {
+			instances = append(instances, nodetest.Start(t, config, spec.Name, Run, nil))
+			for store := range getShardCounts(config) {
+				go reportFixedProgress(ctx, genpinv1.NewCoordinatorServiceClient(nodetest.Dial(t, config, spec.Name)), store)
+			}
 		}
-	}
-	// The member with the highest name campaigns last, so it is a follower.
-	survivor := coordinatorpb.NewCoordinatorMemberServiceClient(nodetest.Dial(t, config, config.Coordinators[2].Name))
-	hasPublication := func() bool {
-		update, _ := survivor.GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
-		return update.GetPublication().GetPublishedGeneration() == fixedGeneration && len(update.GetRoutes().GetReplicas()) == 3
-	}
-	require.Eventually(t, hasPublication, time.Minute, 20*time.Millisecond)
-	instances[0].Stop()
-	instances[1].Stop()
-	time.Sleep(2 * routeCopyInterval)
-	require.True(t, hasPublication())
+		// The member with the highest name campaigns last, so it is a follower.
+		survivor := coordinatorpb.NewCoordinatorMemberServiceClient(nodetest.Dial(t, config, config.Coordinators[2].Name))
+		hasPublication := func() bool {
+			update, _ := survivor.GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
+			return update.GetPublication().GetPublishedGeneration() == fixedGeneration && len(update.GetRoutes().GetReplicas()) == 3
+		}
+		require.Eventually(t, hasPublication, time.Minute, 20*time.Millisecond)
+		instances[0].Stop()
+		instances[1].Stop()
+		time.Sleep(2 * routeCopyInterval)
+		require.True(t, hasPublication())
+	})
 }
 
 func TestMergeRoutesKeepsOnlyShardsWithoutCurrentRoutes(t *testing.T) {
@@ -81,14 +83,16 @@ func TestMergeRoutesKeepsOnlyShardsWithoutCurrentRoutes(t *testing.T) {
 }
 
 func TestLeaderFetchesItsOwnRoutesWithoutDialing(t *testing.T) {
-	config := nodetest.NewConfig(t, cluster.Shape{})
-	name, route := config.Coordinators[0].Name, &genpinv1.ReplicaRoute{Node: "host"}
-	// The service is not registered, so a call to the node's address fails.
-	nodetest.StartServices(t, config, name, func(n *node.Node) {
-		member := &memberService{coordinator: &coordinator{node: n, stateMachine: &stateMachine{}}}
-		member.lastRoutes.Store(&genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{route}})
-		update, err := member.fetchLastPublication(t.Context(), name)
-		assert.NoError(t, err)
-		assert.Equal(t, []*genpinv1.ReplicaRoute{route}, update.GetRoutes().GetReplicas())
+	nodetest.Simulate(t, func(t *testing.T) {
+		config := nodetest.NewConfig(t, cluster.Shape{})
+		name, route := config.Coordinators[0].Name, &genpinv1.ReplicaRoute{Node: "host"}
+		// The service is not registered, so a call to the node's address fails.
+		nodetest.StartServices(t, config, name, func(n *node.Node) {
+			member := &memberService{coordinator: &coordinator{node: n, stateMachine: &stateMachine{}}}
+			member.lastRoutes.Store(&genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{route}})
+			update, err := member.fetchLastPublication(t.Context(), name)
+			assert.NoError(t, err)
+			assert.Equal(t, []*genpinv1.ReplicaRoute{route}, update.GetRoutes().GetReplicas())
+		})
 	})
 }

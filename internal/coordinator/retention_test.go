@@ -54,30 +54,32 @@ func TestShortenedWindowKeepsOutstandingLeases(t *testing.T) {
 }
 
 func TestRestartedMembersCopyPublicationTimes(t *testing.T) {
-	config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
-	window := config.GetRetentionWindow()
-	var members [3]*coordinator
-	var clocks [3]time.Duration
-	for index, spec := range config.Coordinators {
-		nodetest.StartServices(t, config, spec.Name, func(n *node.Node) {
-			members[index] = newClockedCoordinator(n, &clocks[index])
-			members[index].longestWindow = window
-			coordinatorpb.RegisterCoordinatorMemberServiceServer(n.GRPC, &memberService{coordinator: members[index]})
-		})
-	}
-	for generation := uint64(1); generation <= 10; generation++ {
-		clocks[0] += time.Second
-		members[0].applyPublication(generation)
-	}
-	// Each restarted member has its times only from the one before.
-	for index := 1; index < len(members); index++ {
-		members[index].copyPublicationTimes(context.Background(), config.Coordinators[index-1].Name)
-		members[index].applyPublication(8)
-	}
-	for elapsed, expectedFloor := range map[time.Duration]uint64{window - 9*time.Second: 0, window - 5*time.Second: 4, window: 8} {
-		require.Equal(t, expectedFloor, members[2].stateMachine.computeFloor(elapsed, window), "after %s", elapsed)
-	}
+	nodetest.Simulate(t, func(t *testing.T) {
+		config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
+		window := config.GetRetentionWindow()
+		var members [3]*coordinator
+		var clocks [3]time.Duration
+		for index, spec := range config.Coordinators {
+			nodetest.StartServices(t, config, spec.Name, func(n *node.Node) {
+				members[index] = newClockedCoordinator(n, &clocks[index])
+				members[index].longestWindow = window
+				coordinatorpb.RegisterCoordinatorMemberServiceServer(n.GRPC, &memberService{coordinator: members[index]})
+			})
+		}
+		for generation := uint64(1); generation <= 10; generation++ {
+			clocks[0] += time.Second
+			members[0].applyPublication(generation)
+		}
+		// Each restarted member has its times only from the one before.
+		for index := 1; index < len(members); index++ {
+			members[index].copyPublicationTimes(context.Background(), config.Coordinators[index-1].Name)
+			members[index].applyPublication(8)
+		}
+		for elapsed, expectedFloor := range map[time.Duration]uint64{window - 9*time.Second: 0, window - 5*time.Second: 4, window: 8} {
+			require.Equal(t, expectedFloor, members[2].stateMachine.computeFloor(elapsed, window), "after %s", elapsed)
+		}
 
-	members[2].stateMachine.copyPublications(testHistoryID+1, []timedGeneration{{8, -window}})
-	require.Zero(t, members[2].stateMachine.computeFloor(time.Second, window), "the times of another history do not count")
+		members[2].stateMachine.copyPublications(testHistoryID+1, []timedGeneration{{8, -window}})
+		require.Zero(t, members[2].stateMachine.computeFloor(time.Second, window), "the times of another history do not count")
+	})
 }

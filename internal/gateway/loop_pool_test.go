@@ -15,62 +15,66 @@ import (
 )
 
 func TestOneStreamReadsThroughSeveralLoops(t *testing.T) {
-	const loopCount = 4
-	const readCount = 3 * submitBatchSize
-	f := newFixtureWithLoops(t, loopCount)
-	require.Eventually(t, func() bool { return f.sumMetric("loops") == loopCount }, testTimeout, 10*time.Millisecond)
-	stream, err := f.client.StreamContexts(t.Context())
-	require.NoError(t, err)
-	for round := 1; round <= 2*loopCount; round++ {
-		published := f.publish(newRoundEvents(round)...)
-		// Only its own confirmation can tell a loop of the next generations.
-		f.update(func() { f.isWatchFrozen = round >= loopCount })
-		require.NoError(t, stream.Send(newRequestBatch(newFullRequest(), readCount)))
-		for answerCount := 0; answerCount < readCount; {
-			batch, err := stream.Recv()
-			require.NoError(t, err)
-			for _, result := range batch.Results {
-				require.Nil(t, result.Error)
-				require.Equal(t, published, result.Response.Generation)
-				require.NoError(t, checkFullResponse(result.Response))
-				answerCount++
+	nodetest.Simulate(t, func(t *testing.T) {
+		const loopCount = 4
+		const readCount = 3 * submitBatchSize
+		f := newFixtureWithLoops(t, loopCount)
+		require.Eventually(t, func() bool { return f.sumMetric("loops") == loopCount }, testTimeout, 10*time.Millisecond)
+		stream, err := f.client.StreamContexts(t.Context())
+		require.NoError(t, err)
+		for round := 1; round <= 2*loopCount; round++ {
+			published := f.publish(newRoundEvents(round)...)
+			// Only its own confirmation can tell a loop of the next generations.
+			f.update(func() { f.isWatchFrozen = round >= loopCount })
+			require.NoError(t, stream.Send(newRequestBatch(newFullRequest(), readCount)))
+			for answerCount := 0; answerCount < readCount; {
+				batch, err := stream.Recv()
+				require.NoError(t, err)
+				for _, result := range batch.Results {
+					require.Nil(t, result.Error)
+					require.Equal(t, published, result.Response.Generation)
+					require.NoError(t, checkFullResponse(result.Response))
+					answerCount++
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestPoolStartsLoopsUnderLoadAndEndsThemAfterwards(t *testing.T) {
-	f := newFixture(t)
-	f.publish(newRoundEvents(1)...)
-	f.instances["gateway-0"].Stop()
-	pools := make(chan *loopPool, 1)
-	run := func(ctx context.Context, n *node.Node) error {
-		return runGateway(ctx, n, newUnsentResults(), func(pool *loopPool) {
-			pool.scaler.MaxCount = 3
-			pools <- pool
-		})
-	}
-	f.instances["gateway-0"] = nodetest.Start(t, f.config, "gateway-0", run, nil)
-	f.instances["gateway-0"].WaitUntilServing()
-	f.client = genpinv1.NewReadServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
-	pool := <-pools
-	for range 2 {
-		require.Eventually(t, func() bool {
-			pool.listMembers()[0].driver.busyTime.Add(int64(time.Second))
-			return len(*pool.selected.Load()) == 3
-		}, testTimeout, 10*time.Millisecond)
-		require.Eventually(t, func() bool {
-			response, err := f.read(newFullRequest())
-			if err != nil || checkFullResponse(response) != nil {
-				t.Errorf("a read beside a change of the loops returned %v, %v", response, apierror.FromError(err))
-			}
-			members := pool.listMembers()
-			if len(*pool.selected.Load()) == 1 {
-				pool.updateMember(func() { members[len(members)-1].usedAt -= unusedLoopTimeout })
-			}
-			return len(members) == 1
-		}, testTimeout, 10*time.Millisecond)
-	}
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publish(newRoundEvents(1)...)
+		f.instances["gateway-0"].Stop()
+		pools := make(chan *loopPool, 1)
+		run := func(ctx context.Context, n *node.Node) error {
+			return runGateway(ctx, n, newUnsentResults(), func(pool *loopPool) {
+				pool.scaler.MaxCount = 3
+				pools <- pool
+			})
+		}
+		f.instances["gateway-0"] = nodetest.Start(t, f.config, "gateway-0", run, nil)
+		f.instances["gateway-0"].WaitUntilServing()
+		f.client = genpinv1.NewReadServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
+		pool := <-pools
+		for range 2 {
+			require.Eventually(t, func() bool {
+				pool.listMembers()[0].driver.busyTime.Add(int64(time.Second))
+				return len(*pool.selected.Load()) == 3
+			}, testTimeout, 10*time.Millisecond)
+			require.Eventually(t, func() bool {
+				response, err := f.read(newFullRequest())
+				if err != nil || checkFullResponse(response) != nil {
+					t.Errorf("a read beside a change of the loops returned %v, %v", response, apierror.FromError(err))
+				}
+				members := pool.listMembers()
+				if len(*pool.selected.Load()) == 1 {
+					pool.updateMember(func() { members[len(members)-1].usedAt -= unusedLoopTimeout })
+				}
+				return len(members) == 1
+			}, testTimeout, 10*time.Millisecond)
+		}
+	})
 }
 
 func TestLoopsKeepTheirReadsDuringAnOutageThatAffectsThemAll(t *testing.T) {

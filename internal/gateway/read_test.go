@@ -98,155 +98,174 @@ func listDocumentIDs(response *genpinv1.GetContextResponse) (ids []string) {
 }
 
 func TestResponseHasEveryField(t *testing.T) {
-	f := newFixture(t)
-	f.publish(newRoundEvents(5)...)
-	request := newFullRequest()
-	request.Walk.PageSize, request.Documents.K = 2, 1
-	response := f.requireRead(request)
-	require.Less(t, response.Staleness.AsDuration(), testTimeout)
-	require.NotEmpty(t, response.Walk.NextPageToken)
-	expected := parseJSON[genpinv1.GetContextResponse](`{
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publish(newRoundEvents(5)...)
+		request := newFullRequest()
+		request.Walk.PageSize, request.Documents.K = 2, 1
+		response := f.requireRead(request)
+		require.Less(t, response.Staleness.AsDuration(), testTimeout)
+		require.NotEmpty(t, response.Walk.NextPageToken)
+		expected := parseJSON[genpinv1.GetContextResponse](`{
 		"generation": 2, "session_token": %q, "lease_token": %q, "lease_duration": "60s",
 		"features": [{"name": "billing", "written_generation": 2, "values": {"round": 5}}, {"name": "usage", "written_generation": 2, "values": {"round": 5}}],
 		"walk": {"start": {"id": "ann", "written_generation": 2, "type": "customer"}, "steps": [
 			{"hop": 1, "source_id": "ann", "edge_properties": {"round": 5}, "edge_written_generation": 2, "target": {"id": "c0", "written_generation": 2, "type": "contract"}},
 			{"hop": 2, "source_id": "c0", "edge_written_generation": 2, "target": {"id": "d0", "written_generation": 2, "type": "device", "properties": {"model": 0}}}]},
 		"documents": [{"id": "doc2", "written_generation": 2, "score": 1, "labels": ["model=2"], "text": "round 5"}]}`,
-		f.tokens.Encode(token.Session, token.Content{HistoryID: 7, Generation: 2}), f.tokens.Encode(token.Lease, token.Content{HistoryID: 7, Generation: 2}))
-	expected.Staleness, expected.Walk.NextPageToken = response.Staleness, response.Walk.NextPageToken
-	require.JSONEq(t, protojson.Format(expected), protojson.Format(response))
+			f.tokens.Encode(token.Session, token.Content{HistoryID: 7, Generation: 2}), f.tokens.Encode(token.Lease, token.Content{HistoryID: 7, Generation: 2}))
+		expected.Staleness, expected.Walk.NextPageToken = response.Staleness, response.Walk.NextPageToken
+		require.JSONEq(t, protojson.Format(expected), protojson.Format(response))
+	})
 }
 
 func TestEachPartCanBeReadAlone(t *testing.T) {
-	f := newFixture(t)
-	f.publish(newRoundEvents(5)...)
-	features := f.requireRead(parseRequest(`{"features": {"entity_id": "ann", "groups": ["usage", "billing", "usage"], "packed": true}}`)).Features
-	require.Len(t, features, 2)
-	require.Equal(t, "billing", features[0].Name)
-	require.Equal(t, []byte{2, 5, 0, 0, 0, 0, 0, 0, 0}, features[0].PackedRow)
-	require.Equal(t, []uint64{7, 7}, []uint64{features[0].HistoryId, features[1].HistoryId})
-	require.Empty(t, f.requireRead(parseRequest(`{"features": {"entity_id": "nobody"}}`)).Features)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publish(newRoundEvents(5)...)
+		features := f.requireRead(parseRequest(`{"features": {"entity_id": "ann", "groups": ["usage", "billing", "usage"], "packed": true}}`)).Features
+		require.Len(t, features, 2)
+		require.Equal(t, "billing", features[0].Name)
+		require.Equal(t, []byte{2, 5, 0, 0, 0, 0, 0, 0, 0}, features[0].PackedRow)
+		require.Equal(t, []uint64{7, 7}, []uint64{features[0].HistoryId, features[1].HistoryId})
+		require.Empty(t, f.requireRead(parseRequest(`{"features": {"entity_id": "nobody"}}`)).Features)
 
-	missing := f.requireRead(parseRequest(`{"walk": {"start_node_id": "nobody", "edge_types": ["has"]},
+		missing := f.requireRead(parseRequest(`{"walk": {"start_node_id": "nobody", "edge_types": ["has"]},
 		"documents": {"vector": [1, 0], "filters": [{"name": "model", "from_walk": {"hop": 1, "property": "model"}}]}}`))
-	require.True(t, proto.Equal(&genpinv1.Walk{}, missing.Walk))
-	require.Empty(t, missing.Documents)
+		require.True(t, proto.Equal(&genpinv1.Walk{}, missing.Walk))
+		require.Empty(t, missing.Documents)
 
-	ranked := f.requireRead(parseRequest(`{"documents": {"vector": [1, 0], "k": 5, "omit_text": true}}`))
-	require.Equal(t, []string{"doc6", "doc7", "doc4", "doc5", "doc2"}, listDocumentIDs(ranked))
-	require.Equal(t, []string{"model=6"}, ranked.Documents[0].Labels)
-	require.Empty(t, ranked.Documents[0].Text)
-	filtered := f.requireRead(parseRequest(`{"documents": {"vector": [1, 0], "filters": [{"name": "model", "values": ["1", "6"]}]}}`))
-	require.Equal(t, []string{"doc6", "doc1"}, listDocumentIDs(filtered))
-	require.Equal(t, "round 5", filtered.Documents[0].Text)
+		ranked := f.requireRead(parseRequest(`{"documents": {"vector": [1, 0], "k": 5, "omit_text": true}}`))
+		require.Equal(t, []string{"doc6", "doc7", "doc4", "doc5", "doc2"}, listDocumentIDs(ranked))
+		require.Equal(t, []string{"model=6"}, ranked.Documents[0].Labels)
+		require.Empty(t, ranked.Documents[0].Text)
+		filtered := f.requireRead(parseRequest(`{"documents": {"vector": [1, 0], "filters": [{"name": "model", "values": ["1", "6"]}]}}`))
+		require.Equal(t, []string{"doc6", "doc1"}, listDocumentIDs(filtered))
+		require.Equal(t, "round 5", filtered.Documents[0].Text)
+	})
 }
 
 func TestFiltersThatShareAWalkPropertyAreEachApplied(t *testing.T) {
-	f := newFixture(t)
-	f.publish(append(newRoundEvents(1), parseEvent(`{"put_document": {"id": "both", "labels": ["model=1", "accessory=2"], "vector": [0, 1]}}`))...)
-	request := newFullRequest()
-	filter := proto.CloneOf(request.Documents.Filters[0])
-	filter.Name = "accessory"
-	request.Documents.Filters = append(request.Documents.Filters, filter)
-	require.Equal(t, []string{"both"}, listDocumentIDs(f.requireRead(request)))
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publish(append(newRoundEvents(1), parseEvent(`{"put_document": {"id": "both", "labels": ["model=1", "accessory=2"], "vector": [0, 1]}}`))...)
+		request := newFullRequest()
+		filter := proto.CloneOf(request.Documents.Filters[0])
+		filter.Name = "accessory"
+		request.Documents.Filters = append(request.Documents.Filters, filter)
+		require.Equal(t, []string{"both"}, listDocumentIDs(f.requireRead(request)))
+	})
 }
 
 func TestFilterWithoutValuesMatchesNoDocument(t *testing.T) {
-	f := newFixture(t)
-	f.publish(newRoundEvents(1)...)
-	request := newFullRequest()
-	require.NotEmpty(t, f.requireRead(request).Documents)
-	request.Documents.Filters = append(request.Documents.Filters, &genpinv1.LabelFilter{Name: "model"})
-	require.Empty(t, f.requireRead(request).Documents)
-	request.Documents.Filters = request.Documents.Filters[1:]
-	require.Empty(t, f.requireRead(request).Documents)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publish(newRoundEvents(1)...)
+		request := newFullRequest()
+		require.NotEmpty(t, f.requireRead(request).Documents)
+		request.Documents.Filters = append(request.Documents.Filters, &genpinv1.LabelFilter{Name: "model"})
+		require.Empty(t, f.requireRead(request).Documents)
+		request.Documents.Filters = request.Documents.Filters[1:]
+		require.Empty(t, f.requireRead(request).Documents)
+	})
 }
 
 func TestCachedDocumentsEqualFetchedOnes(t *testing.T) {
-	f := newFixture(t)
-	f.publish(newRoundEvents(5)...)
-	for range 20 {
-		response := f.requireRead(newFullRequest())
-		require.NoError(t, checkFullResponse(response))
-		require.Equal(t, "round 5", response.Documents[2].Text)
-	}
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publish(newRoundEvents(5)...)
+		for range 20 {
+			response := f.requireRead(newFullRequest())
+			require.NoError(t, checkFullResponse(response))
+			require.Equal(t, "round 5", response.Documents[2].Text)
+		}
+	})
 }
 
 func TestPagesAndLeasesStayInTheirGeneration(t *testing.T) {
-	f := newFixture(t)
-	generation := f.publish(newRoundEvents(1)...)
-	request := newFullRequest()
-	request.Walk.PageSize = 4
-	first := f.requireRead(request)
-	f.publish(parseEvent(`{"delete_node": {"id": "c1"}}`), parseEvent(`{"retract_document": {"id": "doc0"}}`))
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		generation := f.publish(newRoundEvents(1)...)
+		request := newFullRequest()
+		request.Walk.PageSize = 4
+		first := f.requireRead(request)
+		f.publish(parseEvent(`{"delete_node": {"id": "c1"}}`), parseEvent(`{"retract_document": {"id": "doc0"}}`))
 
-	request.Walk.PageToken = first.Walk.NextPageToken
-	second := f.requireRead(request)
-	require.Equal(t, generation, second.Generation)
-	require.Empty(t, second.Walk.NextPageToken)
-	require.Nil(t, second.LeaseDuration)
-	second.Walk.Steps = append(first.Walk.Steps, second.Walk.Steps...)
-	require.NoError(t, checkFullResponse(second), "the filter uses the whole walk on every page")
+		request.Walk.PageToken = first.Walk.NextPageToken
+		second := f.requireRead(request)
+		require.Equal(t, generation, second.Generation)
+		require.Empty(t, second.Walk.NextPageToken)
+		require.Nil(t, second.LeaseDuration)
+		second.Walk.Steps = append(first.Walk.Steps, second.Walk.Steps...)
+		require.NoError(t, checkFullResponse(second), "the filter uses the whole walk on every page")
 
-	leased := newFullRequest()
-	require.Equal(t, []string{"doc1"}, listDocumentIDs(f.requireRead(leased)))
-	leased.LeaseToken = first.LeaseToken
-	require.NoError(t, checkFullResponse(f.requireRead(leased)))
+		leased := newFullRequest()
+		require.Equal(t, []string{"doc1"}, listDocumentIDs(f.requireRead(leased)))
+		leased.LeaseToken = first.LeaseToken
+		require.NoError(t, checkFullResponse(f.requireRead(leased)))
 
-	f.update(func() { f.publication.Floor = generation + 1 })
-	f.requireRead(newFullRequest())
-	_, err := f.read(leased)
-	requireError(t, err, apierror.LeaseExpired, apierror.KeyRequestedGeneration, fmt.Sprint(generation))
-	leased.LeaseToken = f.tokens.Encode(token.Lease, token.Content{Generation: f.propose()})
-	_, err = f.read(leased)
-	requireError(t, err, apierror.GenerationNotPublished)
+		f.update(func() { f.publication.Floor = generation + 1 })
+		f.requireRead(newFullRequest())
+		_, err := f.read(leased)
+		requireError(t, err, apierror.LeaseExpired, apierror.KeyRequestedGeneration, fmt.Sprint(generation))
+		leased.LeaseToken = f.tokens.Encode(token.Lease, token.Content{Generation: f.propose()})
+		_, err = f.read(leased)
+		requireError(t, err, apierror.GenerationNotPublished)
+	})
 }
 
 func TestInvalidRequestsNameTheField(t *testing.T) {
-	f := newFixture(t)
-	f.publish(newRoundEvents(1)...)
-	requireField := func(field string, change func(*genpinv1.GetContextRequest)) {
-		t.Helper()
-		request := newFullRequest()
-		change(request)
-		_, err := f.read(request)
-		require.Error(t, err, field)
-		require.Equal(t, field, apierror.FromError(err).Metadata[apierror.KeyField], err)
-	}
-	type request = genpinv1.GetContextRequest
-	// The first runs before the gateway has a schema.
-	requireField("documents.vector", func(r *request) { r.Documents.Vector = []float32{1} })
-	requireField("documents.vector", func(r *request) { r.Documents.Vector = nil })
-	requireField("documents.vector[1]", func(r *request) { r.Documents.Vector[1] = float32(math.NaN()) })
-	requireField("documents.k", func(r *request) { r.Documents.K = 1001 })
-	requireField("documents.filters[0].name", func(r *request) { r.Documents.Filters[0].Name = "a=b" })
-	requireField("documents.filters[0].values", func(r *request) { r.Documents.Filters[0].Values = []string{"1"} })
-	requireField("documents.filters[0].from_walk", func(r *request) { r.Walk = nil })
-	requireField("documents.filters[0].from_walk.hop", func(r *request) { r.Walk.EdgeTypes = nil })
-	requireField("request", func(r *request) { r.Reset() })
-	requireField("request", func(r *request) { r.SessionToken = strings.Repeat("x", 5<<20) })
-	requireField("features.entity_id", func(r *request) { r.Features.EntityId = "" })
-	requireField("features.groups", func(r *request) { r.Features.Groups = []string{"usage", "unknown"} })
-	requireField("walk.edge_types", func(r *request) { r.Walk.EdgeTypes[0] = "" })
-	requireField("walk.page_size", func(r *request) { r.Walk.PageSize = 10_001 })
-	requireField("walk.page_token", func(r *request) {
-		r.Walk.PageToken = f.tokens.Encode(token.Page, token.Content{Generation: 1, Payload: []byte("another walk")})
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publish(newRoundEvents(1)...)
+		requireField := func(field string, change func(*genpinv1.GetContextRequest)) {
+			t.Helper()
+			request := newFullRequest()
+			change(request)
+			_, err := f.read(request)
+			require.Error(t, err, field)
+			require.Equal(t, field, apierror.FromError(err).Metadata[apierror.KeyField], err)
+		}
+		type request = genpinv1.GetContextRequest
+		// The first runs before the gateway has a schema.
+		requireField("documents.vector", func(r *request) { r.Documents.Vector = []float32{1} })
+		requireField("documents.vector", func(r *request) { r.Documents.Vector = nil })
+		requireField("documents.vector[1]", func(r *request) { r.Documents.Vector[1] = float32(math.NaN()) })
+		requireField("documents.k", func(r *request) { r.Documents.K = 1001 })
+		requireField("documents.filters[0].name", func(r *request) { r.Documents.Filters[0].Name = "a=b" })
+		requireField("documents.filters[0].values", func(r *request) { r.Documents.Filters[0].Values = []string{"1"} })
+		requireField("documents.filters[0].from_walk", func(r *request) { r.Walk = nil })
+		requireField("documents.filters[0].from_walk.hop", func(r *request) { r.Walk.EdgeTypes = nil })
+		requireField("request", func(r *request) { r.Reset() })
+		requireField("request", func(r *request) { r.SessionToken = strings.Repeat("x", 5<<20) })
+		requireField("features.entity_id", func(r *request) { r.Features.EntityId = "" })
+		requireField("features.groups", func(r *request) { r.Features.Groups = []string{"usage", "unknown"} })
+		requireField("walk.edge_types", func(r *request) { r.Walk.EdgeTypes[0] = "" })
+		requireField("walk.page_size", func(r *request) { r.Walk.PageSize = 10_001 })
+		requireField("walk.page_token", func(r *request) {
+			r.Walk.PageToken = f.tokens.Encode(token.Page, token.Content{Generation: 1, Payload: []byte("another walk")})
+		})
+		requireField("session_token", func(r *request) {
+			r.SessionToken = token.NewCodec("other").Encode(token.Session, token.Content{Generation: 1})
+		})
+		requireField("lease_token", func(r *request) { r.LeaseToken = "damaged" })
+		lease := f.tokens.Encode(token.Lease, token.Content{Generation: 1})
+		requireField("session_token", func(r *request) {
+			r.LeaseToken, r.SessionToken = lease, f.tokens.Encode(token.Session, token.Content{Generation: 2})
+		})
+		requireField("max_staleness", func(r *request) { r.LeaseToken, r.MaxStaleness = lease, durationpb.New(time.Second) })
+		requireField("max_staleness", func(r *request) { r.MaxStaleness = durationpb.New(-time.Second) })
 	})
-	requireField("session_token", func(r *request) {
-		r.SessionToken = token.NewCodec("other").Encode(token.Session, token.Content{Generation: 1})
-	})
-	requireField("lease_token", func(r *request) { r.LeaseToken = "damaged" })
-	lease := f.tokens.Encode(token.Lease, token.Content{Generation: 1})
-	requireField("session_token", func(r *request) {
-		r.LeaseToken, r.SessionToken = lease, f.tokens.Encode(token.Session, token.Content{Generation: 2})
-	})
-	requireField("max_staleness", func(r *request) { r.LeaseToken, r.MaxStaleness = lease, durationpb.New(time.Second) })
-	requireField("max_staleness", func(r *request) { r.MaxStaleness = durationpb.New(-time.Second) })
 }
 
 func TestOutdatedSchemaIsRefreshed(t *testing.T) {
-	t.Run("format version 3", func(t *testing.T) { testOutdatedSchemaIsRefreshed(t, true) })
-	t.Run("format version 4", func(t *testing.T) { testOutdatedSchemaIsRefreshed(t, false) })
+	t.Parallel()
+	t.Run("format version 3", func(t *testing.T) {
+		nodetest.Simulate(t, func(t *testing.T) { testOutdatedSchemaIsRefreshed(t, true) })
+	})
+	t.Run("format version 4", func(t *testing.T) {
+		nodetest.Simulate(t, func(t *testing.T) { testOutdatedSchemaIsRefreshed(t, false) })
+	})
 }
 
 func testOutdatedSchemaIsRefreshed(t *testing.T, omitsStamps bool) {
@@ -287,36 +306,40 @@ func (f *fixture) callHTTP(method, path, body string, headers ...string) (int, s
 }
 
 func TestHTTPServesAnswersErrorsAndMetrics(t *testing.T) {
-	f := newFixture(t)
-	f.publish(newRoundEvents(1)...)
-	statusCode, body := f.callHTTP(http.MethodPost, "/v1/context", protojson.Format(newFullRequest()))
-	require.Equal(t, http.StatusOK, statusCode)
-	require.NoError(t, checkFullResponse(parseJSON[genpinv1.GetContextResponse]("%s", body)))
-	statusCode, body = f.callHTTP(http.MethodPost, "/v1/context", `{"features": {"entity_id": "ann", "groups": ["unknown"]}}`)
-	require.Equal(t, http.StatusBadRequest, statusCode)
-	require.Contains(t, body, `"features.groups"`)
-	statusCode, body = f.callHTTP(http.MethodPost, "/v1/context", `{"documents": {"vector": [`+strings.Repeat("1,", 1<<20))
-	require.Equal(t, http.StatusBadRequest, statusCode)
-	require.Contains(t, body, "LIMIT_EXCEEDED")
-	_, body = f.callHTTP(http.MethodGet, "/v1/endpoints", "")
-	require.Contains(t, body, f.config.ListOutboxNodes()[1].Address)
-	_, body = f.callHTTP(http.MethodGet, "/metrics", "")
-	require.Contains(t, body, `genpin_gateway_read_duration_seconds_count{mode="default"} 1`)
-	require.Contains(t, body, `genpin_gateway_read_errors_total{reason="INVALID_ARGUMENT",store=""} 1`)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.publish(newRoundEvents(1)...)
+		statusCode, body := f.callHTTP(http.MethodPost, "/v1/context", protojson.Format(newFullRequest()))
+		require.Equal(t, http.StatusOK, statusCode)
+		require.NoError(t, checkFullResponse(parseJSON[genpinv1.GetContextResponse]("%s", body)))
+		statusCode, body = f.callHTTP(http.MethodPost, "/v1/context", `{"features": {"entity_id": "ann", "groups": ["unknown"]}}`)
+		require.Equal(t, http.StatusBadRequest, statusCode)
+		require.Contains(t, body, `"features.groups"`)
+		statusCode, body = f.callHTTP(http.MethodPost, "/v1/context", `{"documents": {"vector": [`+strings.Repeat("1,", 1<<20))
+		require.Equal(t, http.StatusBadRequest, statusCode)
+		require.Contains(t, body, "LIMIT_EXCEEDED")
+		_, body = f.callHTTP(http.MethodGet, "/v1/endpoints", "")
+		require.Contains(t, body, f.config.ListOutboxNodes()[1].Address)
+		_, body = f.callHTTP(http.MethodGet, "/metrics", "")
+		require.Contains(t, body, `genpin_gateway_read_duration_seconds_count{mode="default"} 1`)
+		require.Contains(t, body, `genpin_gateway_read_errors_total{reason="INVALID_ARGUMENT",store=""} 1`)
+	})
 }
 
 func TestWatchGenerationsShowsOnlyPublishedOnes(t *testing.T) {
-	f := newFixture(t)
-	stream, err := f.client.WatchGenerations(t.Context(), &genpinv1.WatchGenerationsRequest{})
-	require.NoError(t, err)
-	for expected := uint64(1); expected < 8; expected += 2 {
-		update, err := stream.Recv()
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		stream, err := f.client.WatchGenerations(t.Context(), &genpinv1.WatchGenerationsRequest{})
 		require.NoError(t, err)
-		require.Equal(t, expected, update.Generation)
-		f.propose()
-		time.Sleep(20 * time.Millisecond)
-		f.publish()
-	}
+		for expected := uint64(1); expected < 8; expected += 2 {
+			update, err := stream.Recv()
+			require.NoError(t, err)
+			require.Equal(t, expected, update.Generation)
+			f.propose()
+			time.Sleep(20 * time.Millisecond)
+			f.publish()
+		}
+	})
 }
 
 func TestSampledReadExportsSpanPerStore(t *testing.T) {
@@ -368,17 +391,19 @@ func (fakeOutbox) GetOutboxStatus(context.Context, *genpinv1.GetOutboxStatusRequ
 }
 
 func TestAdminCallsSkipUnreachableOutboxNode(t *testing.T) {
-	f := newFixture(t)
-	nodetest.StartServices(t, f.config, "outbox-1", func(n *node.Node) { genpinv1.RegisterOutboxServiceServer(n.GRPC, fakeOutbox{}) })
-	admin := genpinv1.NewAdminServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
-	opened, err := admin.OpenCluster(t.Context(), &genpinv1.OpenClusterRequest{})
-	require.NoError(t, err)
-	require.Equal(t, uint64(9), opened.Generation)
-	_, err = admin.ExtendSchema(t.Context(), &genpinv1.Schema{})
-	requireError(t, err, apierror.InvalidArgument, apierror.KeyField, "documents.dimension")
-	status, err := admin.GetStatus(t.Context(), &genpinv1.GetStatusRequest{})
-	require.NoError(t, err)
-	require.Len(t, status.Coordinators, 3)
-	require.Len(t, status.OutboxNodes, 1)
-	require.Contains(t, status.UnreachableNodes, "outbox-0")
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		nodetest.StartServices(t, f.config, "outbox-1", func(n *node.Node) { genpinv1.RegisterOutboxServiceServer(n.GRPC, fakeOutbox{}) })
+		admin := genpinv1.NewAdminServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
+		opened, err := admin.OpenCluster(t.Context(), &genpinv1.OpenClusterRequest{})
+		require.NoError(t, err)
+		require.Equal(t, uint64(9), opened.Generation)
+		_, err = admin.ExtendSchema(t.Context(), &genpinv1.Schema{})
+		requireError(t, err, apierror.InvalidArgument, apierror.KeyField, "documents.dimension")
+		status, err := admin.GetStatus(t.Context(), &genpinv1.GetStatusRequest{})
+		require.NoError(t, err)
+		require.Len(t, status.Coordinators, 3)
+		require.Len(t, status.OutboxNodes, 1)
+		require.Contains(t, status.UnreachableNodes, "outbox-0")
+	})
 }

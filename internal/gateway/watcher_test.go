@@ -49,32 +49,36 @@ func (f *fixture) restartCoordinatorsAsResuming() {
 }
 
 func TestRestartedGatewayNamesTheBlockerOfRestartedCoordinators(t *testing.T) {
-	f := newFixture(t)
-	f.instances["gateway-0"].Stop()
-	blocker := &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "no replica is reporting"}
-	f.update(func() { f.publication, f.leader = &genpinv1.Publication{HistoryId: 7, Blocker: blocker}, 1 })
-	f.restartCoordinatorsAsResuming()
-	nodetest.Start(t, f.config, "gateway-0", Run, nil)
-	f.client = genpinv1.NewReadServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
-	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
-	defer cancel()
-	_, err := f.client.GetEndpoints(ctx, &genpinv1.GetEndpointsRequest{}, grpc.WaitForReady(true))
-	require.NoError(t, err)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.instances["gateway-0"].Stop()
+		blocker := &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "no replica is reporting"}
+		f.update(func() { f.publication, f.leader = &genpinv1.Publication{HistoryId: 7, Blocker: blocker}, 1 })
+		f.restartCoordinatorsAsResuming()
+		nodetest.Start(t, f.config, "gateway-0", Run, nil)
+		f.client = genpinv1.NewReadServiceClient(nodetest.Dial(t, f.config, "gateway-0"))
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		_, err := f.client.GetEndpoints(ctx, &genpinv1.GetEndpointsRequest{}, grpc.WaitForReady(true))
+		require.NoError(t, err)
 
-	requireError(t, f.readUntilErrorContains(blocker.Cause), apierror.CoordinatorUnavailable, apierror.KeyStore, "graph", apierror.KeyShard, "2")
+		requireError(t, f.readUntilErrorContains(blocker.Cause), apierror.CoordinatorUnavailable, apierror.KeyStore, "graph", apierror.KeyShard, "2")
 
-	f.update(func() { f.leader = -1 })
-	requireError(t, f.readUntilErrorContains("no majority"), apierror.CoordinatorUnavailable, apierror.KeyStore, "")
+		f.update(func() { f.leader = -1 })
+		requireError(t, f.readUntilErrorContains("no majority"), apierror.CoordinatorUnavailable, apierror.KeyStore, "")
+	})
 }
 
 func TestRunningGatewayNamesTheBlockerOfAnotherLeader(t *testing.T) {
-	f := newFixture(t)
-	blocker := &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "no replica is reporting"}
-	f.restartCoordinatorsAsResuming()
-	f.update(func() { f.leader = -1 })
-	requireError(t, f.readUntilErrorContains("no majority"), apierror.CoordinatorUnavailable, apierror.KeyStore, "")
-	f.update(func() { f.publication, f.leader = &genpinv1.Publication{HistoryId: 7, Blocker: blocker}, 1 })
-	requireError(t, f.readUntilErrorContains(blocker.Cause), apierror.CoordinatorUnavailable, apierror.KeyStore, "graph", apierror.KeyShard, "2")
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		blocker := &genpinv1.PublicationBlocker{Store: genpinv1.Store_STORE_GRAPH, Shard: 2, Cause: "no replica is reporting"}
+		f.restartCoordinatorsAsResuming()
+		f.update(func() { f.leader = -1 })
+		requireError(t, f.readUntilErrorContains("no majority"), apierror.CoordinatorUnavailable, apierror.KeyStore, "")
+		f.update(func() { f.publication, f.leader = &genpinv1.Publication{HistoryId: 7, Blocker: blocker}, 1 })
+		requireError(t, f.readUntilErrorContains(blocker.Cause), apierror.CoordinatorUnavailable, apierror.KeyStore, "graph", apierror.KeyShard, "2")
+	})
 }
 
 func (f *fixture) readUntilErrorContains(expected string) (err error) {
@@ -88,24 +92,26 @@ func (f *fixture) readUntilErrorContains(expected string) (err error) {
 }
 
 func TestRememberedPublicationIsAppliedOnce(t *testing.T) {
-	f := newFixture(t)
-	f.instances["gateway-0"].Stop()
-	f.restartCoordinatorsAsResuming()
-	updateCount, publicationCount := 0, 0
-	queried := make(chan struct{})
-	nodetest.StartServices(t, f.config, "gateway-0", func(n *node.Node) {
-		defer close(queried)
-		discovery := newRouteDiscovery(n, func(update *genpinv1.PublicationUpdate) {
-			if update.Publication != nil {
-				publicationCount++
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		f.instances["gateway-0"].Stop()
+		f.restartCoordinatorsAsResuming()
+		updateCount, publicationCount := 0, 0
+		queried := make(chan struct{})
+		nodetest.StartServices(t, f.config, "gateway-0", func(n *node.Node) {
+			defer close(queried)
+			discovery := newRouteDiscovery(n, func(update *genpinv1.PublicationUpdate) {
+				if update.Publication != nil {
+					publicationCount++
+				}
+				updateCount++
+			})
+			for deadline := time.Now().Add(testTimeout); updateCount < 3 && time.Now().Before(deadline); {
+				discovery.queryMember(t.Context(), discovery.node.GetMembers().Coordinators.ListMembers()[0])
 			}
-			updateCount++
 		})
-		for deadline := time.Now().Add(testTimeout); updateCount < 3 && time.Now().Before(deadline); {
-			discovery.queryMember(t.Context(), discovery.node.GetMembers().Coordinators.ListMembers()[0])
-		}
+		<-queried
+		require.Equal(t, 3, updateCount)
+		require.Equal(t, 1, publicationCount)
 	})
-	<-queried
-	require.Equal(t, 3, updateCount)
-	require.Equal(t, 1, publicationCount)
 }

@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	backfills "github.com/bilmora/genpin/internal/outbox/backfill"
 )
 
@@ -63,67 +64,75 @@ func (c *testCluster) advanceWatermarkUntilAdmitted(name string, eventCount int)
 }
 
 func TestChunkIsAcknowledgedOnlyWithItsCut(t *testing.T) {
-	c := startCluster(t, singleNode)
-	backfill := c.beginBackfill("edges")
-	// The watermark does not advance, so only the first chunk is admitted.
-	var group errgroup.Group
-	require.EqualValues(t, len(edgeSources), requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1)).AdmittedEventCount)
-	second := newSlowChunk(backfill, 2, 0)
-	c.startStaging(&group, second)
-	c.waitUntil("the second chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
-	c.requireStagingTimeout(second, 500*time.Millisecond)
-	c.advanceWatermarkUntilAdmitted("edges", len(edgeSources)+len(second.Events))
-	require.NoError(t, group.Wait())
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		backfill := c.beginBackfill("edges")
+		// The watermark does not advance, so only the first chunk is admitted.
+		var group errgroup.Group
+		require.EqualValues(t, len(edgeSources), requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1)).AdmittedEventCount)
+		second := newSlowChunk(backfill, 2, 0)
+		c.startStaging(&group, second)
+		c.waitUntil("the second chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
+		c.requireStagingTimeout(second, 500*time.Millisecond)
+		c.advanceWatermarkUntilAdmitted("edges", len(edgeSources)+len(second.Events))
+		require.NoError(t, group.Wait())
+	})
 }
 
 func TestChunkFarAheadOfTheCutsIsStagedOnlyOnceTheyAdvance(t *testing.T) {
-	c := startCluster(t, singleNode)
-	backfill := c.beginBackfill("edges")
-	requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
-	var group errgroup.Group
-	large := newSlowChunk(backfill, 2, backfills.MaxStagedBytes)
-	c.startStaging(&group, large)
-	c.waitUntil("the large chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
-	// The wait for the cuts does not count towards ChunkOrderTimeout.
-	c.startStaging(&group, newChunk(backfill, 4))
-	c.requireStagingTimeout(newChunk(backfill, 3), backfills.ChunkOrderTimeout+100*time.Millisecond)
-	require.EqualValues(t, 3, c.beginBackfill("edges").NextSequence)
-	c.startStaging(&group, newChunk(backfill, 3))
-	c.advanceWatermarkUntilAdmitted("edges", 3*len(edgeSources)+len(large.Events))
-	require.NoError(t, group.Wait())
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		backfill := c.beginBackfill("edges")
+		requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
+		var group errgroup.Group
+		large := newSlowChunk(backfill, 2, backfills.MaxStagedBytes)
+		c.startStaging(&group, large)
+		c.waitUntil("the large chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
+		// The wait for the cuts does not count towards ChunkOrderTimeout.
+		c.startStaging(&group, newChunk(backfill, 4))
+		c.requireStagingTimeout(newChunk(backfill, 3), backfills.ChunkOrderTimeout+100*time.Millisecond)
+		require.EqualValues(t, 3, c.beginBackfill("edges").NextSequence)
+		c.startStaging(&group, newChunk(backfill, 3))
+		c.advanceWatermarkUntilAdmitted("edges", 3*len(edgeSources)+len(large.Events))
+		require.NoError(t, group.Wait())
+	})
 }
 
 func TestPausedBackfillDelaysNoOtherStoreAndCanBeCancelled(t *testing.T) {
-	c := startCluster(t, singleNode)
-	backfill := c.beginBackfill("edges")
-	requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
-	var group errgroup.Group
-	c.startStaging(&group, newSlowChunk(backfill, 2, 0))
-	c.waitUntil("the second chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
-	c.reportGraphHistory(1 << 30)
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		backfill := c.beginBackfill("edges")
+		requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
+		var group errgroup.Group
+		c.startStaging(&group, newSlowChunk(backfill, 2, 0))
+		c.waitUntil("the second chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
+		c.reportGraphHistory(1 << 30)
 
-	other := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_FEATURE, Name: "features"})
-	requireCall(c, testClient.EndBackfill, &genpinv1.EndBackfillRequest{Store: other.Store, BeginGeneration: other.BeginGeneration})
-	require.NoError(t, group.Wait())
+		other := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_FEATURE, Name: "features"})
+		requireCall(c, testClient.EndBackfill, &genpinv1.EndBackfillRequest{Store: other.Store, BeginGeneration: other.BeginGeneration})
+		require.NoError(t, group.Wait())
 
-	c.startStaging(&group, newChunk(backfill, 3))
-	c.requireStagingTimeout(newChunk(backfill, 3), 500*time.Millisecond)
-	cancelRequest := newEndRequest(backfill)
-	cancelRequest.Cancel = true
-	require.EqualValues(t, 3, requireCall(c, testClient.EndBackfill, cancelRequest).NextSequence, "a paused backfill stages nothing")
-	require.Equal(t, apierror.BackfillEnded, apierror.GetReason(group.Wait()))
+		c.startStaging(&group, newChunk(backfill, 3))
+		c.requireStagingTimeout(newChunk(backfill, 3), 500*time.Millisecond)
+		cancelRequest := newEndRequest(backfill)
+		cancelRequest.Cancel = true
+		require.EqualValues(t, 3, requireCall(c, testClient.EndBackfill, cancelRequest).NextSequence, "a paused backfill stages nothing")
+		require.Equal(t, apierror.BackfillEnded, apierror.GetReason(group.Wait()))
+	})
 }
 
 func TestPausedBackfillDoesNotExpire(t *testing.T) {
-	const idleTimeout = time.Second
-	c := startCluster(t, singleNode, func(c *testCluster) { c.options.backfillIdleTimeout = idleTimeout })
-	c.reportGraphHistory(1 << 30)
-	backfill := c.beginBackfill("edges")
-	c.requireStagingTimeout(newChunk(backfill, 1), 2*idleTimeout)
-	var group errgroup.Group
-	c.startStaging(&group, newChunk(backfill, 1))
-	c.reportGraphHistory(0)
-	require.NoError(t, group.Wait())
+	nodetest.Simulate(t, func(t *testing.T) {
+		const idleTimeout = time.Second
+		c := startCluster(t, singleNode, func(c *testCluster) { c.options.backfillIdleTimeout = idleTimeout })
+		c.reportGraphHistory(1 << 30)
+		backfill := c.beginBackfill("edges")
+		c.requireStagingTimeout(newChunk(backfill, 1), 2*idleTimeout)
+		var group errgroup.Group
+		c.startStaging(&group, newChunk(backfill, 1))
+		c.reportGraphHistory(0)
+		require.NoError(t, group.Wait())
+	})
 }
 
 func TestWaitingChunksOverloadNeitherLiveAppendsNorOtherStores(t *testing.T) {
@@ -139,22 +148,23 @@ func TestWaitingChunksOverloadNeitherLiveAppendsNorOtherStores(t *testing.T) {
 }
 
 func TestChunkOfAnUncommittedDraftIsAdmittedAfterTheHeadCheck(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, singleNode)
-	backfill := c.beginBackfill("edges")
-	requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
-	// The watermark does not advance, so the second chunk has no cut at the power loss.
-	var group errgroup.Group
-	second := newSlowChunk(backfill, 2, 0)
-	c.startStaging(&group, second)
-	c.waitUntil("the second chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
-	head := c.syncHead()
-	c.simulatePowerLoss(0)
-	require.Error(t, group.Wait())
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		backfill := c.beginBackfill("edges")
+		requireCall(c, testClient.StageBackfillChunk, newChunk(backfill, 1))
+		// The watermark does not advance, so the second chunk has no cut at the power loss.
+		var group errgroup.Group
+		second := newSlowChunk(backfill, 2, 0)
+		c.startStaging(&group, second)
+		c.waitUntil("the second chunk is staged", func() bool { return c.beginBackfill("edges").NextSequence == 3 })
+		head := c.syncHead()
+		c.simulatePowerLoss(0)
+		require.Error(t, group.Wait())
 
-	c.restartWithoutCoordinator()
-	// The sequencer drafts cuts with the chunk while this request waits for the head check.
-	c.requireStagingTimeout(second, time.Second)
-	requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration})
-	require.EqualValues(t, len(edgeSources)+len(second.Events), requireCall(c, testClient.StageBackfillChunk, second).AdmittedEventCount)
+		c.restartWithoutCoordinator()
+		// The sequencer drafts cuts with the chunk while this request waits for the head check.
+		c.requireStagingTimeout(second, time.Second)
+		requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration})
+		require.EqualValues(t, len(edgeSources)+len(second.Events), requireCall(c, testClient.StageBackfillChunk, second).AdmittedEventCount)
+	})
 }

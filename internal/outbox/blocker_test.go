@@ -14,6 +14,7 @@ import (
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
 // pauseCuts keeps node 0 from proposing cuts, and returns a function that waits until one is due.
@@ -26,6 +27,7 @@ func (c *testCluster) pauseCuts() (waitForPause func()) {
 }
 
 func TestBlockerLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
+	t.Parallel()
 	type sendFunc func(*testCluster, *genpinv1.StreamState, *genpinv1.BackfillState) (any, error)
 	for name, sendRequest := range map[string]sendFunc{
 		"Append": func(c *testCluster, stream *genpinv1.StreamState, _ *genpinv1.BackfillState) (any, error) {
@@ -50,26 +52,27 @@ func TestBlockerLeavesTheOutcomeOfACommittedRequestUnknown(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, singleNode)
-			stream := c.openStream("orders")
-			backfill := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: "export"})
-			head := c.syncHead()
-			waitForPause := c.pauseCuts()
-			defer c.clearFaults(0)
-			result := make(chan error, 1)
-			go func() {
-				_, err := sendRequest(c, stream, backfill)
-				result <- err
-			}()
-			waitForPause()
-			requireRefusal(c, apierror.HistoryMismatch, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration + 10})
+			nodetest.Simulate(t, func(t *testing.T) {
+				c := startCluster(t, singleNode)
+				stream := c.openStream("orders")
+				backfill := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: graphStore, Name: "export"})
+				head := c.syncHead()
+				waitForPause := c.pauseCuts()
+				defer c.clearFaults(0)
+				result := make(chan error, 1)
+				go func() {
+					_, err := sendRequest(c, stream, backfill)
+					result <- err
+				}()
+				waitForPause()
+				requireRefusal(c, apierror.HistoryMismatch, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, Watermark: head.HeadGeneration + 10})
 
-			err := <-result
-			require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err), "error: %v", err)
-			require.ErrorContains(t, err, "the coordinators or the replicas have")
-			_, err = sendRequest(c, stream, backfill)
-			require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(err), "error: %v", err)
+				err := <-result
+				require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err), "error: %v", err)
+				require.ErrorContains(t, err, "the coordinators or the replicas have")
+				_, err = sendRequest(c, stream, backfill)
+				require.Equal(t, apierror.HistoryMismatch, apierror.GetReason(err), "error: %v", err)
+			})
 		})
 	}
 }
@@ -92,27 +95,28 @@ func startWithSeparateLinks(t *testing.T, shape cluster.Shape) *archiveTest {
 
 // Each node's mount point has a segment above the head, and no marker.
 func TestStraySegmentsStopNoNode(t *testing.T) {
-	t.Parallel()
-	a := startWithSeparateLinks(t, twoSets)
-	a.waitUntil("node 3 leads", func() bool { return a.findLeader("partition-3") == 3 })
-	for _, index := range []int{a.findLeader("sequencer"), 3} {
-		mountPoint := t.TempDir()
-		history, err := backup.OpenHistory(a.ctx, "file://"+mountPoint, a.config.ClusterID, a.historyID)
-		require.NoError(t, err)
-		defer history.Close()
-		const strayGeneration = 1 << 20
-		segments := history.IgnoreMarker().GetArchive(a.config.ListOutboxNodes()[index].Set)
-		require.NoError(t, segments.WriteSegment(a.ctx, backup.Segment{Through: strayGeneration, Complete: strayGeneration}, nil))
-		a.link = strings.TrimPrefix(a.backupURLs[index], "file://")
-		a.replaceLink(mountPoint)
-	}
-	requireOpenStreams := func() {
-		for partition := range a.config.Outbox.PartitionCount {
-			a.openStream(a.findStreamName(partition))
+	nodetest.Simulate(t, func(t *testing.T) {
+		a := startWithSeparateLinks(t, twoSets)
+		a.waitUntil("node 3 leads", func() bool { return a.findLeader("partition-3") == 3 })
+		for _, index := range []int{a.findLeader("sequencer"), 3} {
+			mountPoint := t.TempDir()
+			history, err := backup.OpenHistory(a.ctx, "file://"+mountPoint, a.config.ClusterID, a.historyID)
+			require.NoError(t, err)
+			defer history.Close()
+			const strayGeneration = 1 << 20
+			segments := history.IgnoreMarker().GetArchive(a.config.ListOutboxNodes()[index].Set)
+			require.NoError(t, segments.WriteSegment(a.ctx, backup.Segment{Through: strayGeneration, Complete: strayGeneration}, nil))
+			a.link = strings.TrimPrefix(a.backupURLs[index], "file://")
+			a.replaceLink(mountPoint)
 		}
-	}
-	requireOpenStreams()
-	a.stopAllNodes()
-	a.startNodes()
-	requireOpenStreams()
+		requireOpenStreams := func() {
+			for partition := range a.config.Outbox.PartitionCount {
+				a.openStream(a.findStreamName(partition))
+			}
+		}
+		requireOpenStreams()
+		a.stopAllNodes()
+		a.startNodes()
+		requireOpenStreams()
+	})
 }

@@ -27,57 +27,62 @@ func (c *testCluster) waitForCutAfter(receipt *genpinv1.AppendResponse) {
 
 // Only a cut shows that old disks lack an entry.
 func TestCutCoversEachExpiry(t *testing.T) {
+	t.Parallel()
 	const idleTimeout = 200 * time.Millisecond
 	for name, configure := range map[string]func(*testCluster){
 		"staged transaction": func(c *testCluster) { c.options.stagingIdleTimeout = idleTimeout },
 		"stream":             func(c *testCluster) { c.options.streamIdleTimeout = idleTimeout },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, singleNode, configure)
-			var receipt *genpinv1.AppendResponse
-			c.waitUntil("a part is acknowledged before its expiry", func() bool {
-				var err error
-				receipt, err = callAnyNode(c, testClient.Append, newPart(c.openStream("orders"), 1, 100))
-				return err == nil && !receipt.Duplicate
+			nodetest.Simulate(t, func(t *testing.T) {
+				c := startCluster(t, singleNode, configure)
+				var receipt *genpinv1.AppendResponse
+				c.waitUntil("a part is acknowledged before its expiry", func() bool {
+					var err error
+					receipt, err = callAnyNode(c, testClient.Append, newPart(c.openStream("orders"), 1, 100))
+					return err == nil && !receipt.Duplicate
+				})
+				c.waitForCutAfter(receipt)
 			})
-			c.waitForCutAfter(receipt)
 		})
 	}
 }
 
 func TestStreamNotFoundWaitsForTheCutOfTheRemoval(t *testing.T) {
-	c := startCluster(t, singleNode)
-	stream, client := c.openStream("orders"), c.clients[0]
-	c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{{Name: "outbox.before_cut", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE}}})
-	deleteStream := func(ctx context.Context) (any, error) {
-		return client.DeleteStream(ctx, &genpinv1.DeleteStreamRequest{Stream: stream.Stream})
-	}
-	calls := map[string]func(context.Context) (any, error){
-		"DeleteStream": deleteStream,
-		"Append":       func(ctx context.Context) (any, error) { return client.Append(ctx, newAppend(stream, 1, 1)) },
-		"GetStream": func(ctx context.Context) (any, error) {
-			return client.GetStream(ctx, &genpinv1.GetStreamRequest{Stream: stream.Stream})
-		},
-	}
-	// A deletion has the same entry as an expiry.
-	deleted := make(chan error, 1)
-	go func() {
-		_, err := deleteStream(c.ctx)
-		deleted <- err
-	}()
-	c.waitUntil("the sequencer is about to cut", func() bool { return len(c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{}).PausedFailpoints) > 0 })
-	for name, call := range calls {
-		ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
-		_, err := call(ctx)
-		cancel()
-		assert.True(t, isOutcomeUnknown(err), "%s before the cut: %v", name, err)
-	}
-	c.clearFaults(0)
-	require.NoError(t, <-deleted)
-	for name, call := range calls {
-		_, err := call(c.ctx)
-		assert.Equal(t, apierror.StreamNotFound, apierror.GetReason(err), name)
-	}
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		stream, client := c.openStream("orders"), c.clients[0]
+		c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{{Name: "outbox.before_cut", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE}}})
+		deleteStream := func(ctx context.Context) (any, error) {
+			return client.DeleteStream(ctx, &genpinv1.DeleteStreamRequest{Stream: stream.Stream})
+		}
+		calls := map[string]func(context.Context) (any, error){
+			"DeleteStream": deleteStream,
+			"Append":       func(ctx context.Context) (any, error) { return client.Append(ctx, newAppend(stream, 1, 1)) },
+			"GetStream": func(ctx context.Context) (any, error) {
+				return client.GetStream(ctx, &genpinv1.GetStreamRequest{Stream: stream.Stream})
+			},
+		}
+		// A deletion has the same entry as an expiry.
+		deleted := make(chan error, 1)
+		go func() {
+			_, err := deleteStream(c.ctx)
+			deleted <- err
+		}()
+		c.waitUntil("the sequencer is about to cut", func() bool { return len(c.nodes[0].SetFaults(&faultpb.SetFaultsRequest{}).PausedFailpoints) > 0 })
+		for name, call := range calls {
+			ctx, cancel := context.WithTimeout(c.ctx, 200*time.Millisecond)
+			_, err := call(ctx)
+			cancel()
+			assert.True(t, isOutcomeUnknown(err), "%s before the cut: %v", name, err)
+		}
+		c.clearFaults(0)
+		require.NoError(t, <-deleted)
+		for name, call := range calls {
+			_, err := call(c.ctx)
+			assert.Equal(t, apierror.StreamNotFound, apierror.GetReason(err), name)
+		}
+	})
 }
 
 func TestOutageIsNoIdleTime(t *testing.T) {
@@ -116,30 +121,31 @@ func TestOutageIsNoIdleTime(t *testing.T) {
 		"backfill before the head check":             {0, resumeBackfill, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, cluster.Shape{OutboxSetCount: 2, OutboxNodeCount: 1, GraphShardCount: 3}, func(c *testCluster) {
-				c.options.stagingIdleTimeout = idleTimeout
-				c.options.backfillIdleTimeout = idleTimeout
+			nodetest.Simulate(t, func(t *testing.T) {
+				c := startCluster(t, cluster.Shape{OutboxSetCount: 2, OutboxNodeCount: 1, GraphShardCount: 3}, func(c *testCluster) {
+					c.options.stagingIdleTimeout = idleTimeout
+					c.options.backfillIdleTimeout = idleTimeout
+				})
+				sendRequest := test.newClient(c)
+				isAcknowledged := func() bool {
+					ctx, cancel := context.WithTimeout(c.ctx, idleTimeout/4)
+					defer cancel()
+					err := sendRequest(ctx)
+					require.True(t, err == nil || isOutcomeUnknown(err), "error: %v", err)
+					return err == nil
+				}
+				c.waitUntil("a request is acknowledged", isAcknowledged)
+				c.simulatePowerLoss(test.lostSet)
+				if test.awaitsHeadCheck {
+					c.restartWithoutCoordinator()
+				}
+				outageStart := time.Now()
+				c.waitUntil("the outage has outlasted the timeout", func() bool {
+					return !isAcknowledged() && time.Since(outageStart) > idleTimeout*5/4
+				})
+				c.startNodes()
+				c.waitUntil("the client continues", isAcknowledged)
 			})
-			sendRequest := test.newClient(c)
-			isAcknowledged := func() bool {
-				ctx, cancel := context.WithTimeout(c.ctx, idleTimeout/4)
-				defer cancel()
-				err := sendRequest(ctx)
-				require.True(t, err == nil || isOutcomeUnknown(err), "error: %v", err)
-				return err == nil
-			}
-			c.waitUntil("a request is acknowledged", isAcknowledged)
-			c.simulatePowerLoss(test.lostSet)
-			if test.awaitsHeadCheck {
-				c.restartWithoutCoordinator()
-			}
-			outageStart := time.Now()
-			c.waitUntil("the outage has outlasted the timeout", func() bool {
-				return !isAcknowledged() && time.Since(outageStart) > idleTimeout*5/4
-			})
-			c.startNodes()
-			c.waitUntil("the client continues", isAcknowledged)
 		})
 	}
 }

@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
 const (
@@ -156,13 +157,15 @@ func (d *diskTest) waitUntilAllServe() {
 }
 
 func TestManyPartitionsDoNotFillTheDisk(t *testing.T) {
-	const partitionCount = 12
-	d := startDiskTest(t, partitionCount, smallDiskBytes)
-	var streams []*genpinv1.StreamState
-	for partition := range partitionCount {
-		streams = append(streams, d.openStream(d.findStreamName(partition)))
-	}
-	d.appendWithBackups(smallDiskBytes*5/4, streams...)
+	nodetest.Simulate(t, func(t *testing.T) {
+		const partitionCount = 12
+		d := startDiskTest(t, partitionCount, smallDiskBytes)
+		var streams []*genpinv1.StreamState
+		for partition := range partitionCount {
+			streams = append(streams, d.openStream(d.findStreamName(partition)))
+		}
+		d.appendWithBackups(smallDiskBytes*5/4, streams...)
+	})
 }
 
 func TestUnneededLogIsBoundedForEveryPartitionCount(t *testing.T) {
@@ -174,78 +177,88 @@ func TestUnneededLogIsBoundedForEveryPartitionCount(t *testing.T) {
 }
 
 func TestAppendsAreRefusedWhileBothFollowersAreNearlyFull(t *testing.T) {
-	d := startDiskTest(t, 1, 1<<30, 1<<30, 1<<30)
-	stream := d.openStream("orders")
-	leader := d.findLeader("sequencer")
-	setFollowerCapacity := func(getCapacity func(usedBytes int64) int64) {
-		for index := range d.nodes {
-			if index != leader {
-				d.capacities[index].Store(getCapacity(countFileBytes(vfs.Default, d.getDirectory(index))))
+	nodetest.Simulate(t, func(t *testing.T) {
+		d := startDiskTest(t, 1, 1<<30, 1<<30, 1<<30)
+		stream := d.openStream("orders")
+		leader := d.findLeader("sequencer")
+		setFollowerCapacity := func(getCapacity func(usedBytes int64) int64) {
+			for index := range d.nodes {
+				if index != leader {
+					d.capacities[index].Store(getCapacity(countFileBytes(vfs.Default, d.getDirectory(index))))
+				}
 			}
 		}
-	}
-	// Free space is between the reserve and its half.
-	setFollowerCapacity(func(usedBytes int64) int64 { return usedBytes * 109 / 100 })
-	d.waitUntil("the leader names its followers", func() bool {
-		_, err := d.clients[leader].Append(d.ctx, newAppend(stream, 1, 1))
-		return apierror.GetReason(err) == apierror.DiskFull && strings.Contains(err.Error(), "has no majority without them")
-	})
-	setFollowerCapacity(func(int64) int64 { return 1 << 30 })
-	d.waitUntil("appends are accepted", func() bool {
-		_, err := d.clients[leader].Append(d.ctx, newAppend(stream, 1, 1))
-		return err == nil
+		// Free space is between the reserve and its half.
+		setFollowerCapacity(func(usedBytes int64) int64 { return usedBytes * 109 / 100 })
+		d.waitUntil("the leader names its followers", func() bool {
+			_, err := d.clients[leader].Append(d.ctx, newAppend(stream, 1, 1))
+			return apierror.GetReason(err) == apierror.DiskFull && strings.Contains(err.Error(), "has no majority without them")
+		})
+		setFollowerCapacity(func(int64) int64 { return 1 << 30 })
+		d.waitUntil("appends are accepted", func() bool {
+			_, err := d.clients[leader].Append(d.ctx, newAppend(stream, 1, 1))
+			return err == nil
+		})
 	})
 }
 
 func TestFollowerWithSmallDiskCatchesUpAfterTheTrim(t *testing.T) {
-	d := startDiskTest(t, 1, 1<<30, 1<<30, smallDiskBytes/2)
-	stream := d.openStream("orders")
-	for range smallDiskBytes * 3 / 4 / transactionBytes {
-		d.waitUntil("the majority takes the append", func() bool { return d.tryAppend(stream) })
-	}
-	d.appendWithBackups(transactionBytes, stream)
-	d.waitUntil("the follower has every entry", func() bool {
-		var appliedIndexes []uint64
-		for _, client := range d.clients {
-			status, err := client.GetOutboxStatus(d.ctx, &genpinv1.GetOutboxStatusRequest{})
-			require.NoError(t, err)
-			index := slices.IndexFunc(status.Groups, func(group *genpinv1.GroupStatus) bool { return group.Name == "partition-0" })
-			appliedIndexes = append(appliedIndexes, status.Groups[index].AppliedIndex)
+	nodetest.Simulate(t, func(t *testing.T) {
+		d := startDiskTest(t, 1, 1<<30, 1<<30, smallDiskBytes/2)
+		stream := d.openStream("orders")
+		for range smallDiskBytes * 3 / 4 / transactionBytes {
+			d.waitUntil("the majority takes the append", func() bool { return d.tryAppend(stream) })
 		}
-		return len(slices.Compact(appliedIndexes)) == 1
+		d.appendWithBackups(transactionBytes, stream)
+		d.waitUntil("the follower has every entry", func() bool {
+			var appliedIndexes []uint64
+			for _, client := range d.clients {
+				status, err := client.GetOutboxStatus(d.ctx, &genpinv1.GetOutboxStatusRequest{})
+				require.NoError(t, err)
+				index := slices.IndexFunc(status.Groups, func(group *genpinv1.GroupStatus) bool { return group.Name == "partition-0" })
+				appliedIndexes = append(appliedIndexes, status.Groups[index].AppliedIndex)
+			}
+			return len(slices.Compact(appliedIndexes)) == 1
+		})
+		d.waitUntilAllServe()
 	})
-	d.waitUntilAllServe()
 }
 
 func TestNodeStartsAndTrimsOnAFullDisk(t *testing.T) {
-	d := startDiskTest(t, 1, smallDiskBytes)
-	stream := d.openStream("orders")
-	for range smallDiskBytes / 2 / transactionBytes {
-		require.True(t, d.tryAppend(stream))
-	}
-	d.nodes[0].Stop()
-	d.nodes[0] = nil
-	d.capacities[0].Store(countFileBytes(vfs.Default, d.getDirectory(0)))
-	d.startNodesWithoutWaiting()
-	d.appendWithBackups(transactionBytes, stream)
+	nodetest.Simulate(t, func(t *testing.T) {
+		d := startDiskTest(t, 1, smallDiskBytes)
+		stream := d.openStream("orders")
+		for range smallDiskBytes / 2 / transactionBytes {
+			require.True(t, d.tryAppend(stream))
+		}
+		d.nodes[0].Stop()
+		d.nodes[0] = nil
+		d.capacities[0].Store(countFileBytes(vfs.Default, d.getDirectory(0)))
+		d.startNodesWithoutWaiting()
+		d.appendWithBackups(transactionBytes, stream)
+	})
 }
 
 func TestStagedTransactionThatPinsAFullDiskIsDiscarded(t *testing.T) {
-	d := startDiskTest(t, 1, smallDiskBytes)
-	abandoned, stream := d.openStream("abandoned"), d.openStream("orders")
-	d.stageParts(abandoned, 1, 1, 100)
-	d.appendWithBackups(smallDiskBytes*5/4, stream)
-	requireRefusal(d.testCluster, apierror.StreamFenced, testClient.Append, newCommit(abandoned, 1))
+	nodetest.Simulate(t, func(t *testing.T) {
+		d := startDiskTest(t, 1, smallDiskBytes)
+		abandoned, stream := d.openStream("abandoned"), d.openStream("orders")
+		d.stageParts(abandoned, 1, 1, 100)
+		d.appendWithBackups(smallDiskBytes*5/4, stream)
+		requireRefusal(d.testCluster, apierror.StreamFenced, testClient.Append, newCommit(abandoned, 1))
+	})
 }
 
 func TestStagedTransactionSurvivesADiskThatIsFullForAnotherReason(t *testing.T) {
-	d := startDiskTest(t, 1, smallDiskBytes)
-	staging, stream := d.openStream("staging"), d.openStream("orders")
-	d.stageParts(staging, 1, 1, 100)
-	d.appendWithBackups(4*transactionBytes, stream)
-	d.waitUntil("the disk is full", func() bool { return !d.tryAppend(stream) })
-	time.Sleep(3 * maintenanceInterval)
-	d.capacities[0].Store(1 << 30)
-	d.waitUntil("appends are accepted", func() bool { return d.tryAppend(stream) })
-	requireCall(d.testCluster, testClient.Append, newCommit(staging, 1))
+	nodetest.Simulate(t, func(t *testing.T) {
+		d := startDiskTest(t, 1, smallDiskBytes)
+		staging, stream := d.openStream("staging"), d.openStream("orders")
+		d.stageParts(staging, 1, 1, 100)
+		d.appendWithBackups(4*transactionBytes, stream)
+		d.waitUntil("the disk is full", func() bool { return !d.tryAppend(stream) })
+		time.Sleep(3 * maintenanceInterval)
+		d.capacities[0].Store(1 << 30)
+		d.waitUntil("appends are accepted", func() bool { return d.tryAppend(stream) })
+		requireCall(d.testCluster, testClient.Append, newCommit(staging, 1))
+	})
 }

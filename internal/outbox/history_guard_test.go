@@ -47,48 +47,55 @@ func (c *testCluster) requireNoHead() {
 }
 
 func TestLostClusterRefusesToStartBeforeItsFirstBackup(t *testing.T) {
-	c := startCluster(t, singleNode)
-	requireCall(c, testClient.Append, newAppend(c.openStream(c.findStreamName(0)), 1, 1))
-	c.simulatePowerLoss(0)
-	c.requireRefusedStart(c.runOnEmptyDisk())
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		requireCall(c, testClient.Append, newAppend(c.openStream(c.findStreamName(0)), 1, 1))
+		c.simulatePowerLoss(0)
+		c.requireRefusedStart(c.runOnEmptyDisk())
+	})
 }
 
 func TestEmptyClusterWaitsForTheBackupLocation(t *testing.T) {
+	t.Parallel()
 	for _, key := range []string{"CLUSTER/graph-0/00000000000000a1/00000000000000000007-01.checkpoint", "CLUSTER-other/graph-0/x"} {
 		t.Run(key, func(t *testing.T) {
-			c := startCluster(t, singleNode)
-			c.simulatePowerLoss(0)
-			unmounted, mounted := t.TempDir(), filepath.Join(t.TempDir(), "backups")
-			path := filepath.Join(unmounted, c.config.ClusterID+key[len("CLUSTER"):])
-			require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-			require.NoError(t, os.WriteFile(path, nil, 0o600))
-			c.config.BackupURL = "file://" + mounted
+			nodetest.Simulate(t, func(t *testing.T) {
+				c := startCluster(t, singleNode)
+				c.simulatePowerLoss(0)
+				unmounted, mounted := t.TempDir(), filepath.Join(t.TempDir(), "backups")
+				path := filepath.Join(unmounted, c.config.ClusterID+key[len("CLUSTER"):])
+				require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+				require.NoError(t, os.WriteFile(path, nil, 0o600))
+				c.config.BackupURL = "file://" + mounted
 
-			result := c.runOnEmptyDisk()
-			c.requireNoHead()
-			require.Eventually(t, func() bool {
-				return strings.Contains(c.getStatus(0).GetBackupLocationError(), mounted)
-			}, time.Minute, 10*time.Millisecond, "status must name the missing location")
-			require.NoError(t, os.Symlink(unmounted+"/", mounted))
-			if filepath.Ext(key) == ".checkpoint" {
-				c.requireRefusedStart(result)
-				return
-			}
-			c.nodes[0].WaitUntilServing()
-			requireCall(c, testClient.Append, newAppend(c.openStream(c.findStreamName(0)), 1, 1))
-			require.NotContains(t, c.getStatus(0).GetBackupLocationError(), "a new cluster")
+				result := c.runOnEmptyDisk()
+				c.requireNoHead()
+				require.Eventually(t, func() bool {
+					return strings.Contains(c.getStatus(0).GetBackupLocationError(), mounted)
+				}, time.Minute, 10*time.Millisecond, "status must name the missing location")
+				require.NoError(t, os.Symlink(unmounted+"/", mounted))
+				if filepath.Ext(key) == ".checkpoint" {
+					c.requireRefusedStart(result)
+					return
+				}
+				c.nodes[0].WaitUntilServing()
+				requireCall(c, testClient.Append, newAppend(c.openStream(c.findStreamName(0)), 1, 1))
+				require.NotContains(t, c.getStatus(0).GetBackupLocationError(), "a new cluster")
+			})
 		})
 	}
 }
 
 func TestClusterAtItsGenesisDoesNotMarkAnotherLocation(t *testing.T) {
-	c := startCluster(t, singleNode)
-	require.EqualValues(t, 1, c.syncHead().HeadGeneration)
-	c.simulatePowerLoss(0)
-	mountPoint := t.TempDir()
-	c.config.BackupURL = "file://" + mountPoint
-	c.startNodes()
-	_, err := c.clients[0].OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: "stream"})
-	require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err), err)
-	require.NoDirExists(t, filepath.Join(mountPoint, c.config.ClusterID))
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		require.EqualValues(t, 1, c.syncHead().HeadGeneration)
+		c.simulatePowerLoss(0)
+		mountPoint := t.TempDir()
+		c.config.BackupURL = "file://" + mountPoint
+		c.startNodes()
+		_, err := c.clients[0].OpenStream(c.ctx, &genpinv1.OpenStreamRequest{Stream: "stream"})
+		require.Equal(t, apierror.OutboxUnavailable, apierror.GetReason(err), err)
+		require.NoDirExists(t, filepath.Join(mountPoint, c.config.ClusterID))
+	})
 }

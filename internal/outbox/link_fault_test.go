@@ -36,7 +36,7 @@ type faultyProxy struct {
 // interpose listens at the address of spec, and moves the node to listenAddress.
 func (p *faultyProxy) interpose(c *testCluster, spec *cluster.Node, listenAddress string) {
 	spec.ListenAddress = listenAddress
-	listener, err := net.Listen("tcp", spec.Address)
+	listener, err := nodetest.GetNetwork().Listen(spec.Address)
 	require.NoError(c.t, err)
 	context.AfterFunc(c.ctx, func() { listener.Close() })
 	c.t.Cleanup(p.running.Wait)
@@ -46,7 +46,7 @@ func (p *faultyProxy) interpose(c *testCluster, spec *cluster.Node, listenAddres
 			if err != nil {
 				return
 			}
-			outbound, err := net.Dial("tcp", listenAddress)
+			outbound, err := nodetest.GetNetwork().Dial(c.ctx, listenAddress)
 			if err != nil {
 				inbound.Close()
 				continue
@@ -80,7 +80,6 @@ func (p *faultyProxy) forwardBytes(source, destination net.Conn, isRaft *atomic.
 }
 
 func startProxiedCluster(t *testing.T) (*testCluster, *faultyProxy) {
-	t.Parallel()
 	proxy := &faultyProxy{}
 	c := startCluster(t, threeNodes, func(c *testCluster) {
 		unusedNodes := nodetest.NewConfig(t, threeNodes).ListOutboxNodes()
@@ -92,98 +91,112 @@ func startProxiedCluster(t *testing.T) (*testCluster, *faultyProxy) {
 }
 
 func TestLargeEntryCrossesSlowRaftConnections(t *testing.T) {
-	c, proxy := startProxiedCluster(t)
-	request := newAppend(c.openStream("large"), 1, 1)
-	random, padding := rand.NewChaCha8([32]byte{}), make([]byte, 450<<10)
-	for _, event := range request.Transactions[0].Events {
-		_, _ = random.Read(padding)
-		event.GetPutEdge().Properties = &structpb.Struct{Fields: map[string]*structpb.Value{"padding": structpb.NewStringValue(hex.EncodeToString(padding))}}
-	}
-	proxy.isSlow.Store(true)
-	c.waitUntil("the entry is committed", func() bool {
-		_, err := c.clients[0].Append(c.ctx, request)
-		require.True(t, err == nil || isOutcomeUnknown(err), "error: %v", err)
-		return err == nil
+	nodetest.Simulate(t, func(t *testing.T) {
+		c, proxy := startProxiedCluster(t)
+		request := newAppend(c.openStream("large"), 1, 1)
+		random, padding := rand.NewChaCha8([32]byte{}), make([]byte, 450<<10)
+		for _, event := range request.Transactions[0].Events {
+			_, _ = random.Read(padding)
+			event.GetPutEdge().Properties = &structpb.Struct{Fields: map[string]*structpb.Value{"padding": structpb.NewStringValue(hex.EncodeToString(padding))}}
+		}
+		proxy.isSlow.Store(true)
+		c.waitUntil("the entry is committed", func() bool {
+			_, err := c.clients[0].Append(c.ctx, request)
+			require.True(t, err == nil || isOutcomeUnknown(err), "error: %v", err)
+			return err == nil
+		})
 	})
 }
 
 func TestSilentRaftConnectionsAreReplaced(t *testing.T) {
-	c, proxy := startProxiedCluster(t)
-	stream := c.openStream("silenced")
-	proxy.silenceCount.Add(1)
-	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	nodetest.Simulate(t, func(t *testing.T) {
+		c, proxy := startProxiedCluster(t)
+		stream := c.openStream("silenced")
+		proxy.silenceCount.Add(1)
+		requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	})
 }
 
 func TestPartitionLeaderThatIsCutFromTheSequencerHandsOver(t *testing.T) {
-	c := startCluster(t, twoSets)
-	stream := c.openStream(c.findStreamName(3))
-	// The preferred leader of partition 3 is the first member of set 1.
-	const leader = 3
-	c.waitUntil("the preferred member leads", func() bool { return c.findLeader("partition-3") == leader })
-	sequencerSet := listSetMembers(&c.config.Outbox, 0)
-	c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: sequencerSet, BlockedReceivers: sequencerSet}})
-	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
-	c.clearFaults(leader)
-	c.waitUntil("the preferred member leads again", func() bool { return c.findLeader("partition-3") == leader })
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, twoSets)
+		stream := c.openStream(c.findStreamName(3))
+		// The preferred leader of partition 3 is the first member of set 1.
+		const leader = 3
+		c.waitUntil("the preferred member leads", func() bool { return c.findLeader("partition-3") == leader })
+		sequencerSet := listSetMembers(&c.config.Outbox, 0)
+		c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: sequencerSet, BlockedReceivers: sequencerSet}})
+		requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+		c.clearFaults(leader)
+		c.waitUntil("the preferred member leads again", func() bool { return c.findLeader("partition-3") == leader })
+	})
 }
 
 func TestSequencerLeaderThatIsCutFromItsCallersHandsOver(t *testing.T) {
+	t.Parallel()
 	for _, callers := range []string{"coordinators", "set 1"} {
 		t.Run(callers, func(t *testing.T) {
-			t.Parallel()
-			c := startCluster(t, twoSets)
-			names := listSetMembers(&c.config.Outbox, 1)
-			if callers == "coordinators" {
-				names = []string{c.config.Coordinators[0].Name}
-				nodetest.Start(t, c.config, names[0], func(ctx context.Context, n *node.Node) error { return n.Serve(ctx) }, vfs.NewMem())
-			}
-			stream := c.openStream(c.findStreamName(3))
-			leader := c.findLeader("sequencer")
-			c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: names, BlockedReceivers: names}})
-			c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
-			requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+			nodetest.Simulate(t, func(t *testing.T) {
+				c := startCluster(t, twoSets)
+				names := listSetMembers(&c.config.Outbox, 1)
+				if callers == "coordinators" {
+					names = []string{c.config.Coordinators[0].Name}
+					nodetest.Start(t, c.config, names[0], func(ctx context.Context, n *node.Node) error { return n.Serve(ctx) }, vfs.NewMem())
+				}
+				stream := c.openStream(c.findStreamName(3))
+				leader := c.findLeader("sequencer")
+				c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: names, BlockedReceivers: names}})
+				c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
+				requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+			})
 		})
 	}
 }
 
 func TestSequencerLeaderWithASlowLinkHandsOver(t *testing.T) {
-	c := startCluster(t, twoSets)
-	stream := c.openStream(c.findStreamName(3))
-	leader := c.findLeader("sequencer")
-	c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{SendDelay: durationpb.New(170 * time.Millisecond)})
-	c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
-	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, twoSets)
+		stream := c.openStream(c.findStreamName(3))
+		leader := c.findLeader("sequencer")
+		c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{SendDelay: durationpb.New(170 * time.Millisecond)})
+		c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
+		requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	})
 }
 
 // No coordinator runs here, so probes of the coordinators show no difference, as beside a coordinator on the leader's machine.
 func TestSequencerLeaderWithASlowLinkToItsPeersHandsOver(t *testing.T) {
-	c := startCluster(t, threeNodes)
-	stream := c.openStream("delayed")
-	leader := c.findLeader("sequencer")
-	// A sudden delay is a gap in the heartbeats, which may cause an election.
-	for delay := 10 * time.Millisecond; delay <= 200*time.Millisecond; delay += 10 * time.Millisecond {
-		c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{SendDelay: durationpb.New(delay)})
-		time.Sleep(50 * time.Millisecond)
-	}
-	c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
-	requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, threeNodes)
+		stream := c.openStream("delayed")
+		leader := c.findLeader("sequencer")
+		// A sudden delay is a gap in the heartbeats, which may cause an election.
+		for delay := 10 * time.Millisecond; delay <= 200*time.Millisecond; delay += 10 * time.Millisecond {
+			c.nodes[leader].SetFaults(&faultpb.SetFaultsRequest{SendDelay: durationpb.New(delay)})
+			time.Sleep(50 * time.Millisecond)
+		}
+		c.waitUntil("another member leads", func() bool { return c.findLeader("sequencer") != leader })
+		requireCall(c, testClient.Append, newAppend(stream, 1, 1))
+	})
 }
 
 func TestOneOffAppendsAvoidAPartitionWithoutAReachableLeader(t *testing.T) {
-	c := startCluster(t, twoSets, func(c *testCluster) { c.config.Outbox.PartitionCount = 4 })
-	const cutLeader, follower, otherLeader = 3, 4, 5
-	c.waitUntil("the preferred members lead", func() bool {
-		return c.findLeader("partition-3") == cutLeader && c.findLeader("partition-2") == otherLeader
-	})
-	names := []string{c.config.ListOutboxNodes()[cutLeader].Name}
-	c.nodes[follower].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: names, BlockedReceivers: names}})
-	request := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: newEdges("one-off", edgeSources...)}}}
-	successCount := 0
-	c.waitUntil("six appends in a row succeed", func() bool {
-		successCount++
-		if _, err := c.clients[follower].Append(c.ctx, request); err != nil {
-			successCount = 0
-		}
-		return successCount == 6
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, twoSets, func(c *testCluster) { c.config.Outbox.PartitionCount = 4 })
+		const cutLeader, follower, otherLeader = 3, 4, 5
+		c.waitUntil("the preferred members lead", func() bool {
+			return c.findLeader("partition-3") == cutLeader && c.findLeader("partition-2") == otherLeader
+		})
+		names := []string{c.config.ListOutboxNodes()[cutLeader].Name}
+		c.nodes[follower].SetFaults(&faultpb.SetFaultsRequest{Partition: &faultpb.NetworkPartition{BlockedSenders: names, BlockedReceivers: names}})
+		request := &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: newEdges("one-off", edgeSources...)}}}
+		successCount := 0
+		c.waitUntil("six appends in a row succeed", func() bool {
+			successCount++
+			if _, err := c.clients[follower].Append(c.ctx, request); err != nil {
+				successCount = 0
+			}
+			return successCount == 6
+		})
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 )
 
 // largePartCount parts of largePartBytes need a span.
@@ -83,60 +84,64 @@ func isAnySpan(*genpinv1.CommitSpan) bool { return true }
 func isEndedSpan(span *genpinv1.CommitSpan) bool { return span.LastGeneration != 0 }
 
 func TestSmallStagedTransactionIsInOneGeneration(t *testing.T) {
-	c := startCluster(t, singleNode)
-	reader := c.startGraphReader()
-	abandoned := c.openStream("orders")
-	c.stageParts(abandoned, 1, 2, 100)
-	stream := c.openStream("orders")
-	require.Zero(t, stream.StagedPartCount)
-	requireRefusal(c, apierror.StreamFenced, testClient.Append, newCommit(abandoned, 2))
-	requireRefusal(c, apierror.SequenceGap, testClient.Append, newPart(stream, 2, 100))
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		reader := c.startGraphReader()
+		abandoned := c.openStream("orders")
+		c.stageParts(abandoned, 1, 2, 100)
+		stream := c.openStream("orders")
+		require.Zero(t, stream.StagedPartCount)
+		requireRefusal(c, apierror.StreamFenced, testClient.Append, newCommit(abandoned, 2))
+		requireRefusal(c, apierror.SequenceGap, testClient.Append, newPart(stream, 2, 100))
 
-	c.stageParts(stream, 1, 3, 100)
-	require.True(t, requireCall(c, testClient.Append, newPart(stream, 2, 100)).Duplicate)
-	require.Equal(t, "transactions", requireRefusal(c, apierror.InvalidArgument, testClient.Append, newAppend(stream, 1, 1)))
-	requireRefusal(c, apierror.SequenceGap, testClient.Append, newCommit(stream, 2))
-	requireRefusal(c, apierror.SequenceGap, testClient.Append, newCommit(stream, 4))
-	state := requireCall(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: "orders"})
-	require.EqualValues(t, 3*len(edgeSources), state.StagedEventCount)
-	require.Empty(t, state.SourceCheckpoint)
-	require.Empty(t, reader.readTransactions(c))
+		c.stageParts(stream, 1, 3, 100)
+		require.True(t, requireCall(c, testClient.Append, newPart(stream, 2, 100)).Duplicate)
+		require.Equal(t, "transactions", requireRefusal(c, apierror.InvalidArgument, testClient.Append, newAppend(stream, 1, 1)))
+		requireRefusal(c, apierror.SequenceGap, testClient.Append, newCommit(stream, 2))
+		requireRefusal(c, apierror.SequenceGap, testClient.Append, newCommit(stream, 4))
+		state := requireCall(c, testClient.GetStream, &genpinv1.GetStreamRequest{Stream: "orders"})
+		require.EqualValues(t, 3*len(edgeSources), state.StagedEventCount)
+		require.Empty(t, state.SourceCheckpoint)
+		require.Empty(t, reader.readTransactions(c))
 
-	receipt := requireCall(c, testClient.Append, newCommit(stream, 3))
-	retry := requireCall(c, testClient.Append, newCommit(stream, 3))
-	require.True(t, retry.Duplicate)
-	require.Equal(t, receipt.Generation, retry.Generation)
-	require.True(t, requireCall(c, testClient.Append, newPart(stream, 1, 100)).Duplicate)
-	expected := map[string]uint64{formatTransactionID("orders", 2): requireCall(c, testClient.Append, newAppend(stream, 2, 1)).Generation}
-	for number := range uint64(3) {
-		expected[formatPartID(stream, number+1)] = receipt.Generation
-	}
-	require.Equal(t, expected, reader.readTransactions(c))
-	require.Nil(t, c.syncHead().Span)
+		receipt := requireCall(c, testClient.Append, newCommit(stream, 3))
+		retry := requireCall(c, testClient.Append, newCommit(stream, 3))
+		require.True(t, retry.Duplicate)
+		require.Equal(t, receipt.Generation, retry.Generation)
+		require.True(t, requireCall(c, testClient.Append, newPart(stream, 1, 100)).Duplicate)
+		expected := map[string]uint64{formatTransactionID("orders", 2): requireCall(c, testClient.Append, newAppend(stream, 2, 1)).Generation}
+		for number := range uint64(3) {
+			expected[formatPartID(stream, number+1)] = receipt.Generation
+		}
+		require.Equal(t, expected, reader.readTransactions(c))
+		require.Nil(t, c.syncHead().Span)
+	})
 }
 
 func TestResumedTransactionKeepsItsParts(t *testing.T) {
-	c := startCluster(t, singleNode)
-	resumeStream := func() *genpinv1.StreamState {
-		return requireCall(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders", ResumeTransaction: true})
-	}
-	c.stageParts(c.openStream("orders"), 1, 1, 100)
-	first := resumeStream()
-	require.Zero(t, first.StagedPartCount, "a transaction without a resume position was kept")
-	part := newPart(first, 1, 100)
-	part.Part.ResumePosition = []byte("row 7")
-	requireCall(c, testClient.Append, part)
-	c.stageParts(first, 2, 2, 100)
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		resumeStream := func() *genpinv1.StreamState {
+			return requireCall(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders", ResumeTransaction: true})
+		}
+		c.stageParts(c.openStream("orders"), 1, 1, 100)
+		first := resumeStream()
+		require.Zero(t, first.StagedPartCount, "a transaction without a resume position was kept")
+		part := newPart(first, 1, 100)
+		part.Part.ResumePosition = []byte("row 7")
+		requireCall(c, testClient.Append, part)
+		c.stageParts(first, 2, 2, 100)
 
-	second := resumeStream()
-	require.Equal(t, "row 7", string(second.ResumePosition))
-	require.EqualValues(t, 2, second.StagedPartCount)
-	requireRefusal(c, apierror.StreamFenced, testClient.Append, newCommit(first, 2))
-	c.stageParts(second, 3, 3, 100)
-	requireCall(c, testClient.Append, newCommit(second, 3))
-	transactions := c.startGraphReader().readTransactions(c)
-	require.Len(t, transactions, 3)
-	require.Empty(t, resumeStream().ResumePosition)
+		second := resumeStream()
+		require.Equal(t, "row 7", string(second.ResumePosition))
+		require.EqualValues(t, 2, second.StagedPartCount)
+		requireRefusal(c, apierror.StreamFenced, testClient.Append, newCommit(first, 2))
+		c.stageParts(second, 3, 3, 100)
+		requireCall(c, testClient.Append, newCommit(second, 3))
+		transactions := c.startGraphReader().readTransactions(c)
+		require.Len(t, transactions, 3)
+		require.Empty(t, resumeStream().ResumePosition)
+	})
 }
 
 // stageExpiringPart stages a part and waits until it is discarded.
@@ -153,127 +158,140 @@ func (c *testCluster) stageExpiringPart(stream *genpinv1.StreamState) {
 }
 
 func TestIdleStagedTransactionIsDiscarded(t *testing.T) {
-	c := startCluster(t, singleNode, func(c *testCluster) { c.options.stagingIdleTimeout = 50 * time.Millisecond })
-	stream := c.openStream("orders")
-	c.stageExpiringPart(stream)
-	requireRefusal(c, apierror.StreamFenced, testClient.Append, newCommit(stream, 1))
-	require.Empty(t, c.startGraphReader().readTransactions(c))
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode, func(c *testCluster) { c.options.stagingIdleTimeout = 50 * time.Millisecond })
+		stream := c.openStream("orders")
+		c.stageExpiringPart(stream)
+		requireRefusal(c, apierror.StreamFenced, testClient.Append, newCommit(stream, 1))
+		require.Empty(t, c.startGraphReader().readTransactions(c))
+	})
 }
 
 func TestOnlyTheLastOpenRequestGetsTheEpochAfterAnExpiry(t *testing.T) {
-	c := startCluster(t, singleNode, func(c *testCluster) { c.options.stagingIdleTimeout = 50 * time.Millisecond })
-	stream := requireCall(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders", RequestId: 7})
-	c.stageExpiringPart(stream)
-	repeated := &genpinv1.OpenStreamRequest{Stream: "orders", RequestId: 7, ExpectedEpoch: stream.Epoch}
-	require.Equal(t, stream.Epoch+1, requireCall(c, testClient.OpenStream, repeated).Epoch)
-	c.openStream("orders")
-	requireRefusal(c, apierror.StreamFenced, testClient.OpenStream, repeated)
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode, func(c *testCluster) { c.options.stagingIdleTimeout = 50 * time.Millisecond })
+		stream := requireCall(c, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: "orders", RequestId: 7})
+		c.stageExpiringPart(stream)
+		repeated := &genpinv1.OpenStreamRequest{Stream: "orders", RequestId: 7, ExpectedEpoch: stream.Epoch}
+		require.Equal(t, stream.Epoch+1, requireCall(c, testClient.OpenStream, repeated).Epoch)
+		c.openStream("orders")
+		requireRefusal(c, apierror.StreamFenced, testClient.OpenStream, repeated)
+	})
 }
 
 func TestSpanWaitsForTheCoordinatorsAndSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
 	for _, shape := range []cluster.Shape{threeNodes, twoSets} {
 		t.Run(fmt.Sprint(max(shape.OutboxSetCount, 1), " sets"), func(t *testing.T) {
-			shape.PartitionCount = 4
-			c := startCluster(t, shape, useSmallBuffers)
-			reader := c.startGraphReader()
-			stream, other := c.openStream(c.findStreamName(3)), c.openStream(c.findStreamName(0))
-			c.stageParts(stream, 1, largePartCount/2, largePartBytes)
-			leader := c.findLeader("partition-3")
-			c.simulatePowerLoss(leader)
-			c.disks[leader] = vfs.NewCrashableMem()
-			c.startNodes()
-			c.stageParts(stream, largePartCount/2, largePartCount, largePartBytes)
+			nodetest.Simulate(t, func(t *testing.T) {
+				shape.PartitionCount = 4
+				c := startCluster(t, shape, useSmallBuffers)
+				reader := c.startGraphReader()
+				stream, other := c.openStream(c.findStreamName(3)), c.openStream(c.findStreamName(0))
+				c.stageParts(stream, 1, largePartCount/2, largePartBytes)
+				leader := c.findLeader("partition-3")
+				c.simulatePowerLoss(leader)
+				c.disks[leader] = vfs.NewCrashableMem()
+				c.startNodes()
+				c.stageParts(stream, largePartCount/2, largePartCount, largePartBytes)
 
-			waitForReceipt := c.startCommit(stream, largePartCount)
-			announced := c.waitForSpan(&genpinv1.SyncHeadRequest{}, isAnySpan)
-			before := requireCall(c, testClient.Append, newAppend(other, 1, 1))
-			require.Len(t, reader.readTransactions(c), 1, "the span must not begin before it is held")
+				waitForReceipt := c.startCommit(stream, largePartCount)
+				announced := c.waitForSpan(&genpinv1.SyncHeadRequest{}, isAnySpan)
+				before := requireCall(c, testClient.Append, newAppend(other, 1, 1))
+				require.Len(t, reader.readTransactions(c), 1, "the span must not begin before it is held")
 
-			pause := &faultpb.Failpoint{Name: "outbox.before_cut", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE, SkipCount: 2}
-			for _, instance := range c.nodes[:3] {
-				instance.SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{pause}})
-			}
-			held := &genpinv1.SyncHeadRequest{HeldSpan: announced.AnnouncedGeneration}
-			require.Zero(t, c.waitForSpan(held, func(span *genpinv1.CommitSpan) bool { return span.FirstGeneration != 0 }).LastGeneration)
-			var all []int
-			for index := range c.nodes {
-				all = append(all, index)
-			}
-			c.simulatePowerLoss(all...)
-			c.startNodes()
-			after := requireCall(c, testClient.Append, newAppend(other, 2, 1))
+				pause := &faultpb.Failpoint{Name: "outbox.before_cut", Action: faultpb.FailpointAction_FAILPOINT_ACTION_PAUSE, SkipCount: 2}
+				for _, instance := range c.nodes[:3] {
+					instance.SetFaults(&faultpb.SetFaultsRequest{Failpoints: []*faultpb.Failpoint{pause}})
+				}
+				held := &genpinv1.SyncHeadRequest{HeldSpan: announced.AnnouncedGeneration}
+				require.Zero(t, c.waitForSpan(held, func(span *genpinv1.CommitSpan) bool { return span.FirstGeneration != 0 }).LastGeneration)
+				var all []int
+				for index := range c.nodes {
+					all = append(all, index)
+				}
+				c.simulatePowerLoss(all...)
+				c.startNodes()
+				after := requireCall(c, testClient.Append, newAppend(other, 2, 1))
 
-			span := c.syncHead().Span
-			require.Equal(t, span.LastGeneration, waitForReceipt().Generation)
-			require.Less(t, before.Generation, span.FirstGeneration)
-			require.Greater(t, after.Generation, span.LastGeneration)
-			generations := reader.readTransactions(c)
-			require.Equal(t, generations, c.startGraphReader().readTransactions(c))
-			require.Len(t, generations, largePartCount+2)
-			previous := span.FirstGeneration
-			for number := range uint64(largePartCount) {
-				generation := generations[formatPartID(stream, number+1)]
-				require.GreaterOrEqual(t, generation, previous)
-				previous = generation
-			}
-			require.LessOrEqual(t, previous, span.LastGeneration)
+				span := c.syncHead().Span
+				require.Equal(t, span.LastGeneration, waitForReceipt().Generation)
+				require.Less(t, before.Generation, span.FirstGeneration)
+				require.Greater(t, after.Generation, span.LastGeneration)
+				generations := reader.readTransactions(c)
+				require.Equal(t, generations, c.startGraphReader().readTransactions(c))
+				require.Len(t, generations, largePartCount+2)
+				previous := span.FirstGeneration
+				for number := range uint64(largePartCount) {
+					generation := generations[formatPartID(stream, number+1)]
+					require.GreaterOrEqual(t, generation, previous)
+					previous = generation
+				}
+				require.LessOrEqual(t, previous, span.LastGeneration)
+			})
 		})
 	}
 }
 
 // A backfill that began inside a span would overwrite the earlier parts of the transaction, and not the later ones.
 func TestBackfillDoesNotBeginInsideASpan(t *testing.T) {
-	// A span of this size waits for the watermark, which no coordinator reports.
-	const partCount = 5 * largePartCount
-	c := startCluster(t, singleNode)
-	stream := c.openStream("staged")
-	c.stageParts(stream, 1, partCount, largePartBytes)
-	waitForReceipt := c.startCommit(stream, partCount)
-	announced := c.waitForSpan(&genpinv1.SyncHeadRequest{}, isAnySpan)
-	c.waitForSpan(&genpinv1.SyncHeadRequest{HeldSpan: announced.AnnouncedGeneration}, func(span *genpinv1.CommitSpan) bool { return span.FirstGeneration != 0 })
-	backfill := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_GRAPH, Name: "edges"})
-	require.Greater(t, backfill.BeginGeneration, waitForReceipt().Generation)
+	nodetest.Simulate(t, func(t *testing.T) {
+		// A span of this size waits for the watermark, which no coordinator reports.
+		const partCount = 5 * largePartCount
+		c := startCluster(t, singleNode)
+		stream := c.openStream("staged")
+		c.stageParts(stream, 1, partCount, largePartBytes)
+		waitForReceipt := c.startCommit(stream, partCount)
+		announced := c.waitForSpan(&genpinv1.SyncHeadRequest{}, isAnySpan)
+		c.waitForSpan(&genpinv1.SyncHeadRequest{HeldSpan: announced.AnnouncedGeneration}, func(span *genpinv1.CommitSpan) bool { return span.FirstGeneration != 0 })
+		backfill := requireCall(c, testClient.BeginBackfill, &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_GRAPH, Name: "edges"})
+		require.Greater(t, backfill.BeginGeneration, waitForReceipt().Generation)
+	})
 }
 
 func TestNextSpanWaitsUntilThePreviousIsPublished(t *testing.T) {
-	c := startCluster(t, singleNode)
-	first, second, other := c.openStream(c.findStreamName(0)), c.openStream("second"), c.openStream(c.findStreamName(0)+"/other")
-	c.stageParts(first, 1, largePartCount, largePartBytes)
-	c.stageParts(second, 1, largePartCount, largePartBytes)
-	waitForFirst := c.startCommit(first, largePartCount)
-	span := c.waitForSpan(&genpinv1.SyncHeadRequest{}, isAnySpan)
-	span = c.waitForSpan(&genpinv1.SyncHeadRequest{HeldSpan: span.AnnouncedGeneration}, isEndedSpan)
-	waitForFirst()
-	requireCall(c, testClient.Append, newAppend(other, 1, 1))
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode)
+		first, second, other := c.openStream(c.findStreamName(0)), c.openStream("second"), c.openStream(c.findStreamName(0)+"/other")
+		c.stageParts(first, 1, largePartCount, largePartBytes)
+		c.stageParts(second, 1, largePartCount, largePartBytes)
+		waitForFirst := c.startCommit(first, largePartCount)
+		span := c.waitForSpan(&genpinv1.SyncHeadRequest{}, isAnySpan)
+		span = c.waitForSpan(&genpinv1.SyncHeadRequest{HeldSpan: span.AnnouncedGeneration}, isEndedSpan)
+		waitForFirst()
+		requireCall(c, testClient.Append, newAppend(other, 1, 1))
 
-	waitForSecond := c.startCommit(second, largePartCount)
-	c.waitUntil("the second commit is in the log", func() bool {
-		status := requireCall(c, testClient.GetOutboxStatus, &genpinv1.GetOutboxStatusRequest{})
-		return !slices.ContainsFunc(status.Streams, func(stream *genpinv1.StreamState) bool { return stream.StagedPartCount > 0 })
+		waitForSecond := c.startCommit(second, largePartCount)
+		c.waitUntil("the second commit is in the log", func() bool {
+			status := requireCall(c, testClient.GetOutboxStatus, &genpinv1.GetOutboxStatusRequest{})
+			return !slices.ContainsFunc(status.Streams, func(stream *genpinv1.StreamState) bool { return stream.StagedPartCount > 0 })
+		})
+		requireCall(c, testClient.CreateSourceMarker, &genpinv1.CreateSourceMarkerRequest{})
+		require.Equal(t, span.AnnouncedGeneration, c.waitForSpan(&genpinv1.SyncHeadRequest{PublishedGeneration: span.LastGeneration - 1}, isAnySpan).AnnouncedGeneration)
+		span = c.waitForSpan(&genpinv1.SyncHeadRequest{PublishedGeneration: span.LastGeneration}, func(next *genpinv1.CommitSpan) bool { return next.FirstGeneration == 0 })
+		span = c.waitForSpan(&genpinv1.SyncHeadRequest{HeldSpan: span.AnnouncedGeneration}, isEndedSpan)
+		require.Equal(t, span.LastGeneration, waitForSecond().Generation)
 	})
-	requireCall(c, testClient.CreateSourceMarker, &genpinv1.CreateSourceMarkerRequest{})
-	require.Equal(t, span.AnnouncedGeneration, c.waitForSpan(&genpinv1.SyncHeadRequest{PublishedGeneration: span.LastGeneration - 1}, isAnySpan).AnnouncedGeneration)
-	span = c.waitForSpan(&genpinv1.SyncHeadRequest{PublishedGeneration: span.LastGeneration}, func(next *genpinv1.CommitSpan) bool { return next.FirstGeneration == 0 })
-	span = c.waitForSpan(&genpinv1.SyncHeadRequest{HeldSpan: span.AnnouncedGeneration}, isEndedSpan)
-	require.Equal(t, span.LastGeneration, waitForSecond().Generation)
 }
 
 func TestTrimmingKeepsTheStagedParts(t *testing.T) {
-	c := startCluster(t, singleNode, useSmallBuffers, useFrequentListings)
-	reader := c.startGraphReader()
-	stream := c.openStream("orders")
-	const partCount = 60
-	c.stageParts(stream, 1, partCount, 100<<10)
-	head := c.syncHead()
-	reader.readTransactions(c)
-	c.writeBackups(head.HistoryId, head.HeadGeneration-1)
-	c.waitUntil("the outbox is trimmed", func() bool {
-		requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, TrimGeneration: head.HeadGeneration - 1})
-		return requireCall(c, testClient.GetOutboxStatus, &genpinv1.GetOutboxStatusRequest{}).TrimmedGeneration > 0
+	nodetest.Simulate(t, func(t *testing.T) {
+		c := startCluster(t, singleNode, useSmallBuffers, useFrequentListings)
+		reader := c.startGraphReader()
+		stream := c.openStream("orders")
+		const partCount = 60
+		c.stageParts(stream, 1, partCount, 100<<10)
+		head := c.syncHead()
+		reader.readTransactions(c)
+		c.writeBackups(head.HistoryId, head.HeadGeneration-1)
+		c.waitUntil("the outbox is trimmed", func() bool {
+			requireCall(c, testClient.SyncHead, &genpinv1.SyncHeadRequest{HistoryId: head.HistoryId, TrimGeneration: head.HeadGeneration - 1})
+			return requireCall(c, testClient.GetOutboxStatus, &genpinv1.GetOutboxStatusRequest{}).TrimmedGeneration > 0
+		})
+		time.Sleep(2 * maintenanceInterval)
+		c.simulatePowerLoss(0)
+		c.startNodes()
+		requireCall(c, testClient.Append, newCommit(stream, partCount))
+		require.Len(t, reader.readTransactions(c), partCount)
 	})
-	time.Sleep(2 * maintenanceInterval)
-	c.simulatePowerLoss(0)
-	c.startNodes()
-	requireCall(c, testClient.Append, newCommit(stream, partCount))
-	require.Len(t, reader.readTransactions(c), partCount)
 }

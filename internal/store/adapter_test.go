@@ -59,42 +59,44 @@ func (b *adapterBackend) Close() error {
 }
 
 func TestAdapterServesSeveralShards(t *testing.T) {
-	f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
-	f.EnableMarks()
-	f.EnableDocumentProperties()
-	f.EnableDocumentsWithoutVector()
-	f.EnableNamedVector()
-	outage, startOutage := context.WithCancel(context.Background())
-	defer startOutage()
-	run := func(ctx context.Context, n *node.Node) error {
-		return store.RunAdapter(ctx, n, func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
-			b := &adapterBackend{index: document.NewIndex(document.Options{}), isError: func() bool { return shard.Shard == 1 && outage.Err() != nil }}
-			options := local.Options{
-				FS: n.FS, Directory: fmt.Sprint("/adapter-", shard.Shard),
-				OpenEngine: func(string) (mvcc.Engine, error) { return b.index.NewStore(mvcc.NewMemoryEngine()), nil },
-			}
-			err := wal.CreateDirectory(n.FS, options.Directory)
-			if err == nil {
-				b.disk, err = local.Open(options)
-			}
-			if err != nil {
-				return nil, err
-			}
-			b.inner = b.disk.OpenBackend(shard)
-			b.Backend = b.inner
-			return b, nil
-		})
-	}
-	f.first.Instance = nodetest.Start(t, f.Config, f.first.name, run, vfs.NewMem())
-	head := f.appendToEveryShard()
-	f.first.RequireCorrect(1, f.first.waitForHead())
-	f.first.RequireOutcome(head+100, apierror.StoreLagging)
-	startOutage()
-	f.first.requireShardFails(head, 1, apierror.StoreUnavailable)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
+		f.EnableMarks()
+		f.EnableDocumentProperties()
+		f.EnableDocumentsWithoutVector()
+		f.EnableNamedVector()
+		outage, startOutage := context.WithCancel(context.Background())
+		defer startOutage()
+		run := func(ctx context.Context, n *node.Node) error {
+			return store.RunAdapter(ctx, n, func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
+				b := &adapterBackend{index: document.NewIndex(document.Options{}), isError: func() bool { return shard.Shard == 1 && outage.Err() != nil }}
+				options := local.Options{
+					FS: n.FS, Directory: fmt.Sprint("/adapter-", shard.Shard),
+					OpenEngine: func(string) (mvcc.Engine, error) { return b.index.NewStore(mvcc.NewMemoryEngine()), nil },
+				}
+				err := wal.CreateDirectory(n.FS, options.Directory)
+				if err == nil {
+					b.disk, err = local.Open(options)
+				}
+				if err != nil {
+					return nil, err
+				}
+				b.inner = b.disk.OpenBackend(shard)
+				b.Backend = b.inner
+				return b, nil
+			})
+		}
+		f.first.Instance = nodetest.Start(t, f.Config, f.first.name, run, vfs.NewMem())
+		head := f.appendToEveryShard()
+		f.first.RequireCorrect(1, f.first.waitForHead())
+		f.first.RequireOutcome(head+100, apierror.StoreLagging)
+		startOutage()
+		f.first.requireShardFails(head, 1, apierror.StoreUnavailable)
 
-	f.AssignShard(f.first.name, 1, false)
-	f.WaitUntil("shard 1 is removed", func() bool { return f.GetShardReport(f.first.name, 1) == nil })
-	head = f.appendToEveryShard()
-	f.first.waitForShards(head, 0, 2)
-	f.first.requireShardFails(head, 1, apierror.StoreUnavailable)
+		f.AssignShard(f.first.name, 1, false)
+		f.WaitUntil("shard 1 is removed", func() bool { return f.GetShardReport(f.first.name, 1) == nil })
+		head = f.appendToEveryShard()
+		f.first.waitForShards(head, 0, 2)
+		f.first.requireShardFails(head, 1, apierror.StoreUnavailable)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store/host"
 	"github.com/bilmora/genpin/internal/store/local"
 	"github.com/bilmora/genpin/internal/store/storetest"
@@ -56,18 +57,20 @@ func TestPowerLossDuringCommitOrCheckpoint(t *testing.T) {
 }
 
 func TestUnsyncedGenerationIsNeitherReportedNorRead(t *testing.T) {
-	f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
-	f.first.startProcess()
-	durable := f.first.waitForHead()
-	f.first.SetFaults(&faultpb.SetFaultsRequest{SyncStalled: new(true)})
-	// A large batch is applied while its fsync is in progress.
-	head := f.AppendLive(f.NewPut("key", "a", strings.Repeat("x", 1<<20)))
-	f.WaitForReport(f.first.name, "the applied bytes", func(report *genpinv1.ReplicaReport) bool { return report.LiveBytes >= 1<<20 })
-	f.WaitForMoreReports(2)
-	require.Equal(t, durable, f.GetReport(f.first.name).DurableGeneration)
-	f.first.RequireOutcome(head, apierror.StoreLagging)
-	f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
-	f.first.RequireCorrect(durable, f.first.waitForHead())
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
+		f.first.startProcess()
+		durable := f.first.waitForHead()
+		f.first.SetFaults(&faultpb.SetFaultsRequest{SyncStalled: new(true)})
+		// A large batch is applied while its fsync is in progress.
+		head := f.AppendLive(f.NewPut("key", "a", strings.Repeat("x", 1<<20)))
+		f.WaitForReport(f.first.name, "the applied bytes", func(report *genpinv1.ReplicaReport) bool { return report.LiveBytes >= 1<<20 })
+		f.WaitForMoreReports(2)
+		require.Equal(t, durable, f.GetReport(f.first.name).DurableGeneration)
+		f.first.RequireOutcome(head, apierror.StoreLagging)
+		f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
+		f.first.RequireCorrect(durable, f.first.waitForHead())
+	})
 }
 
 // A live delete must still defeat its backfill row when only a checkpoint remembers it.
@@ -135,33 +138,37 @@ func TestFullDiskPausesApplying(t *testing.T) {
 }
 
 func TestThrottledReplicaReportsEachGeneration(t *testing.T) {
-	f := newFixture(t, genpinv1.Store_STORE_GRAPH, nil)
-	f.first.startProcess()
-	f.first.waitForHead()
-	getCommitCount := func() uint64 {
-		return f.first.SetFaults(&faultpb.SetFaultsRequest{}).ReachCounts[host.FailpointCommitted]
-	}
-	before := getCommitCount()
-	f.first.SetFaults(&faultpb.SetFaultsRequest{ApplyRate: new(200.0)})
-	const generationCount = 10
-	for range generationCount {
-		f.AppendLive(f.NewRandomMutations(10)...)
-	}
-	f.first.waitForHead()
-	require.GreaterOrEqual(t, getCommitCount()-before, uint64(generationCount))
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t, genpinv1.Store_STORE_GRAPH, nil)
+		f.first.startProcess()
+		f.first.waitForHead()
+		getCommitCount := func() uint64 {
+			return f.first.SetFaults(&faultpb.SetFaultsRequest{}).ReachCounts[host.FailpointCommitted]
+		}
+		before := getCommitCount()
+		f.first.SetFaults(&faultpb.SetFaultsRequest{ApplyRate: new(200.0)})
+		const generationCount = 10
+		for range generationCount {
+			f.AppendLive(f.NewRandomMutations(10)...)
+		}
+		f.first.waitForHead()
+		require.GreaterOrEqual(t, getCommitCount()-before, uint64(generationCount))
+	})
 }
 
 func TestCheckpointTruncatesLog(t *testing.T) {
-	f := newFixture(t, genpinv1.Store_STORE_FEATURE, enableFrequentCheckpoints)
-	f.first.startProcess()
-	f.first.waitForHead()
-	// Every start begins a log segment.
-	for range 3 {
-		f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
-		f.AppendRandom(3)
-	}
-	f.first.waitForCheckpoint()
-	f.first.Stop()
-	require.Len(t, f.first.listFiles("log", "0"), 1)
-	require.Len(t, f.first.listFiles("shard-0", "checkpoint-"), 1)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t, genpinv1.Store_STORE_FEATURE, enableFrequentCheckpoints)
+		f.first.startProcess()
+		f.first.waitForHead()
+		// Every start begins a log segment.
+		for range 3 {
+			f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
+			f.AppendRandom(3)
+		}
+		f.first.waitForCheckpoint()
+		f.first.Stop()
+		require.Len(t, f.first.listFiles("log", "0"), 1)
+		require.Len(t, f.first.listFiles("shard-0", "checkpoint-"), 1)
+	})
 }

@@ -40,7 +40,9 @@ type testReplica struct {
 }
 
 func newFixture(t *testing.T, kind genpinv1.Store, configure func(*cluster.Config)) *fixture {
-	t.Parallel()
+	if !nodetest.IsSimulated() {
+		t.Parallel()
+	}
 	f := &fixture{t: t, Cluster: storetest.NewCluster(t, kind, func(config *cluster.Config) {
 		if config.FaultInjection = true; configure != nil {
 			configure(config)

@@ -25,7 +25,9 @@ const hostShardCount = 3
 func runForEachHostStore(t *testing.T, configure func(*cluster.Config), test func(*fixture)) {
 	t.Parallel()
 	for _, kind := range allStores {
-		t.Run(kind.String(), func(t *testing.T) { test(newHostFixture(t, kind, hostShardCount, configure)) })
+		t.Run(kind.String(), func(t *testing.T) {
+			nodetest.Simulate(t, func(t *testing.T) { test(newHostFixture(t, kind, hostShardCount, configure)) })
+		})
 	}
 }
 
@@ -146,25 +148,27 @@ func TestCorruptShardIsRestoredWhileOthersServe(t *testing.T) {
 }
 
 func TestShardAtItsHistoryBudgetPausesAlone(t *testing.T) {
-	const budget = 64 << 10
-	configure := func(config *cluster.Config) { config.Stores.Feature.HistoryBudget = budget }
-	f := newHostFixture(t, genpinv1.Store_STORE_FEATURE, hostShardCount, configure)
-	f.first.startProcess()
-	for range 2 {
-		f.AppendLive(f.NewPut(f.findShardKey(1), "", strings.Repeat("x", budget)))
-	}
-	paused := f.first.waitForHead()
-	f.WaitForPhase(f.first.name, genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
-	head := f.appendToEveryShard()
-	f.first.waitForShards(head, 0, 2)
-	f.first.RequireOutcome(paused, "")
-	f.first.requireShardFails(head, 1, apierror.StoreLagging)
+	nodetest.Simulate(t, func(t *testing.T) {
+		const budget = 64 << 10
+		configure := func(config *cluster.Config) { config.Stores.Feature.HistoryBudget = budget }
+		f := newHostFixture(t, genpinv1.Store_STORE_FEATURE, hostShardCount, configure)
+		f.first.startProcess()
+		for range 2 {
+			f.AppendLive(f.NewPut(f.findShardKey(1), "", strings.Repeat("x", budget)))
+		}
+		paused := f.first.waitForHead()
+		f.WaitForPhase(f.first.name, genpinv1.ReplicaPhase_REPLICA_PHASE_HISTORY_FULL)
+		head := f.appendToEveryShard()
+		f.first.waitForShards(head, 0, 2)
+		f.first.RequireOutcome(paused, "")
+		f.first.requireShardFails(head, 1, apierror.StoreLagging)
 
-	f.SetFloor(head)
-	f.first.waitForHead()
-	f.first.waitForOneFollower()
-	f.appendToEveryShard()
-	f.first.RequireCorrect(head, f.first.waitForHead())
+		f.SetFloor(head)
+		f.first.waitForHead()
+		f.first.waitForOneFollower()
+		f.appendToEveryShard()
+		f.first.RequireCorrect(head, f.first.waitForHead())
+	})
 }
 
 func TestReleasedShardIsAbsentUntilItIsAddedAgain(t *testing.T) {
@@ -189,114 +193,126 @@ func TestReleasedShardIsAbsentUntilItIsAddedAgain(t *testing.T) {
 }
 
 func TestAddedShardSurvivesRestart(t *testing.T) {
-	f := newHostFixture(t, genpinv1.Store_STORE_GRAPH, hostShardCount, func(config *cluster.Config) {
-		config.Stores.Graph.Replicas[0].Shards = cluster.ShardList{}
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newHostFixture(t, genpinv1.Store_STORE_GRAPH, hostShardCount, func(config *cluster.Config) {
+			config.Stores.Graph.Replicas[0].Shards = cluster.ShardList{}
+		})
+		f.first.startProcess()
+		f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+		head := f.appendToEveryShard()
+		for index := range uint32(hostShardCount) {
+			f.AssignShard(f.first.name, index, true)
+		}
+		f.first.waitForShards(head, 0, 1, 2)
+		f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
 	})
-	f.first.startProcess()
-	f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
-	head := f.appendToEveryShard()
-	for index := range uint32(hostShardCount) {
-		f.AssignShard(f.first.name, index, true)
-	}
-	f.first.waitForShards(head, 0, 1, 2)
-	f.first.restartAfterPowerLoss(vfs.CrashCloneCfg{})
 }
 
 func TestPointReadsDoNotWaitForTheSlowSearchesOfTheirBatch(t *testing.T) {
-	f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
-	f.first.startProcess()
-	f.appendToEveryShard()
-	head := f.first.waitForHead()
-	request := f.BuildRequest(head)
-	request.Lookups = append(request.Lookups, &genpinv1.Lookup{Generation: head, Key: []byte("absent"), Subkeys: [][]byte{nil}})
-	request.Searches[0].Exact = true
-	expected, err := f.first.SendRequest(request)
-	require.NoError(t, err)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
+		f.first.startProcess()
+		f.appendToEveryShard()
+		head := f.first.waitForHead()
+		request := f.BuildRequest(head)
+		request.Lookups = append(request.Lookups, &genpinv1.Lookup{Generation: head, Key: []byte("absent"), Subkeys: [][]byte{nil}})
+		request.Searches[0].Exact = true
+		expected, err := f.first.SendRequest(request)
+		require.NoError(t, err)
 
-	request.AcceptsParts = true
-	stream, err := f.first.Client.Read(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, stream.Send(request))
-	first, err := stream.Recv()
-	require.NoError(t, err)
-	require.EqualExportedValues(t, expected.Lookups, first.Lookups)
-	require.Empty(t, first.Searches)
-	require.Len(t, first.PostponedQueries, len(request.Searches))
-	require.EqualValues(t, len(request.Lookups), first.PostponedQueries[0])
-	second, err := stream.Recv()
-	require.NoError(t, err)
-	require.Empty(t, second.Lookups)
-	require.EqualExportedValues(t, expected.Searches, second.Searches)
+		request.AcceptsParts = true
+		stream, err := f.first.Client.Read(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, stream.Send(request))
+		first, err := stream.Recv()
+		require.NoError(t, err)
+		require.EqualExportedValues(t, expected.Lookups, first.Lookups)
+		require.Empty(t, first.Searches)
+		require.Len(t, first.PostponedQueries, len(request.Searches))
+		require.EqualValues(t, len(request.Lookups), first.PostponedQueries[0])
+		second, err := stream.Recv()
+		require.NoError(t, err)
+		require.Empty(t, second.Lookups)
+		require.EqualExportedValues(t, expected.Searches, second.Searches)
+	})
 }
 
 // A gateway that knows no hosts lists no shards, and would count the host's documents once for each shard.
 func TestSearchMustListShardsOfHost(t *testing.T) {
-	f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
-	f.first.startProcess()
-	f.appendToEveryShard()
-	request := f.BuildRequest(f.first.waitForHead())
-	request.Searches[0].Shards = nil
-	request.Searches[1].Shards = []uint32{1, 1}
-	request.Searches[2].Shards = []uint32{0, hostShardCount}
-	response, err := f.first.SendRequest(request)
-	require.NoError(t, err)
-	for index, expected := range []apierror.Reason{apierror.StoreUnavailable, apierror.InvalidArgument, apierror.InvalidArgument} {
-		require.EqualValues(t, expected, response.Searches[index].Error.GetReason())
-	}
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newHostFixture(t, genpinv1.Store_STORE_DOCUMENT, hostShardCount, nil)
+		f.first.startProcess()
+		f.appendToEveryShard()
+		request := f.BuildRequest(f.first.waitForHead())
+		request.Searches[0].Shards = nil
+		request.Searches[1].Shards = []uint32{1, 1}
+		request.Searches[2].Shards = []uint32{0, hostShardCount}
+		response, err := f.first.SendRequest(request)
+		require.NoError(t, err)
+		for index, expected := range []apierror.Reason{apierror.StoreUnavailable, apierror.InvalidArgument, apierror.InvalidArgument} {
+			require.EqualValues(t, expected, response.Searches[index].Error.GetReason())
+		}
+	})
 }
 
 func TestHostThatCannotCommitFailsItsHealthCheck(t *testing.T) {
 	t.Parallel()
 	for name, faults := range map[string]*faultpb.SetFaultsRequest{"full disk": {DiskFull: new(true)}, "stalled disk": {SyncStalled: new(true)}} {
 		t.Run(name, func(t *testing.T) {
-			f := newHostFixture(t, genpinv1.Store_STORE_FEATURE, hostShardCount, nil)
-			f.first.startProcess()
-			f.first.waitForHead()
-			f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
-			f.first.SetFaults(faults)
-			f.appendToEveryShard()
-			f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-			f.first.SetFaults(&faultpb.SetFaultsRequest{ClearAll: true})
-			f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
-			f.first.RequireOutcome(f.first.waitForHead(), "")
+			nodetest.Simulate(t, func(t *testing.T) {
+				f := newHostFixture(t, genpinv1.Store_STORE_FEATURE, hostShardCount, nil)
+				f.first.startProcess()
+				f.first.waitForHead()
+				f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+				f.first.SetFaults(faults)
+				f.appendToEveryShard()
+				f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+				f.first.SetFaults(&faultpb.SetFaultsRequest{ClearAll: true})
+				f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+				f.first.RequireOutcome(f.first.waitForHead(), "")
+			})
 		})
 	}
 }
 
 func TestHostWithoutDeliveriesReportsTheOutboxUntilItApplies(t *testing.T) {
-	f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
-	f.first.startProcess()
-	head := f.first.waitForHead()
-	f.setOutboxesSilent(true)
-	f.AppendLive(f.NewRandomMutations(5)...)
-	f.WaitUntil("set 0 is awaited", func() bool {
-		set := f.GetShardReport(f.first.name, 0).AwaitedOutboxSet
-		return set != nil && *set == 0
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
+		f.first.startProcess()
+		head := f.first.waitForHead()
+		f.setOutboxesSilent(true)
+		f.AppendLive(f.NewRandomMutations(5)...)
+		f.WaitUntil("set 0 is awaited", func() bool {
+			set := f.GetShardReport(f.first.name, 0).AwaitedOutboxSet
+			return set != nil && *set == 0
+		})
+		f.first.SetFaults(&faultpb.SetFaultsRequest{ApplyRate: new(0.001)})
+		f.setOutboxesSilent(false)
+		f.WaitUntil("no set is awaited", func() bool { return f.GetShardReport(f.first.name, 0).AwaitedOutboxSet == nil })
+		require.Equal(t, head, f.GetShardReport(f.first.name, 0).DurableGeneration)
 	})
-	f.first.SetFaults(&faultpb.SetFaultsRequest{ApplyRate: new(0.001)})
-	f.setOutboxesSilent(false)
-	f.WaitUntil("no set is awaited", func() bool { return f.GetShardReport(f.first.name, 0).AwaitedOutboxSet == nil })
-	require.Equal(t, head, f.GetShardReport(f.first.name, 0).DurableGeneration)
 }
 
 func TestEmptyShardFailsTheHealthCheckUnlessItIsMovedToTheRunningHost(t *testing.T) {
-	f := newHostFixture(t, genpinv1.Store_STORE_GRAPH, hostShardCount, func(config *cluster.Config) {
-		config.Stores.Graph.Replicas[0].Shards = cluster.ShardList{}
-	})
-	waitForEmptyShard := func(index uint32) {
-		f.WaitUntil(fmt.Sprint("shard ", index, " is reported"), func() bool { return f.GetShardReport(f.first.name, index) != nil })
-		f.WaitForMoreReports(2)
-	}
-	f.setOutboxesSilent(true)
-	f.AssignShard(f.first.name, 0, true)
-	f.first.startProcess()
-	waitForEmptyShard(0)
-	f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	f.setOutboxesSilent(false)
-	f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newHostFixture(t, genpinv1.Store_STORE_GRAPH, hostShardCount, func(config *cluster.Config) {
+			config.Stores.Graph.Replicas[0].Shards = cluster.ShardList{}
+		})
+		waitForEmptyShard := func(index uint32) {
+			f.WaitUntil(fmt.Sprint("shard ", index, " is reported"), func() bool { return f.GetShardReport(f.first.name, index) != nil })
+			f.WaitForMoreReports(2)
+		}
+		f.setOutboxesSilent(true)
+		f.AssignShard(f.first.name, 0, true)
+		f.first.startProcess()
+		waitForEmptyShard(0)
+		f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_NOT_SERVING)
+		f.setOutboxesSilent(false)
+		f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
 
-	f.setOutboxesSilent(true)
-	f.AssignShard(f.first.name, 1, true)
-	waitForEmptyShard(1)
-	f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+		f.setOutboxesSilent(true)
+		f.AssignShard(f.first.name, 1, true)
+		waitForEmptyShard(1)
+		f.first.waitForHealth(grpc_health_v1.HealthCheckResponse_SERVING)
+	})
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/store/host"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/internal/store/storetest"
@@ -25,12 +26,14 @@ func runForEachStore(t *testing.T, configure func(*cluster.Config), test func(*f
 		for _, shardCount := range []int{1, 3} {
 			for _, engine := range []cluster.Engine{cluster.EngineMemory, cluster.EngineDisk} {
 				t.Run(fmt.Sprint(kind, "/", shardCount, "/", engine), func(t *testing.T) {
-					test(newHostFixture(t, kind, shardCount, func(config *cluster.Config) {
-						setEngine(config, engine)
-						if configure != nil {
-							configure(config)
-						}
-					}))
+					nodetest.Simulate(t, func(t *testing.T) {
+						test(newHostFixture(t, kind, shardCount, func(config *cluster.Config) {
+							setEngine(config, engine)
+							if configure != nil {
+								configure(config)
+							}
+						}))
+					})
 				})
 			}
 		}
@@ -109,43 +112,47 @@ func TestRestoreReplacesDataUnderReadInProgress(t *testing.T) {
 }
 
 func TestResponseSizeIsBounded(t *testing.T) {
-	f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
-	f.first.startProcess()
-	const valueBytes = 1 << 20
-	head := f.AppendLive(f.NewPut("key", "", string(make([]byte, valueBytes))))
-	f.first.waitForHead()
-	newLookup := func(rowCount int) *genpinv1.Lookup {
-		return &genpinv1.Lookup{Generation: head, Key: []byte("key"), Subkeys: make([][]byte, rowCount)}
-	}
-	const rowLimit = limits.MaxResponseBytes / valueBytes
-	response, err := f.first.SendRequest(&genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{
-		newLookup(rowLimit + 1), newLookup(2), newLookup(rowLimit - 1), newLookup(1),
-	}})
-	require.NoError(t, err)
-	require.EqualValues(t, apierror.LimitExceeded, response.Lookups[0].Error.GetReason())
-	require.Len(t, response.Lookups[1].Rows, 2)
-	require.EqualValues(t, apierror.Overloaded, response.Lookups[2].Error.GetReason())
-	require.Empty(t, response.Lookups[2].Rows)
-	require.Len(t, response.Lookups[3].Rows, 1)
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
+		f.first.startProcess()
+		const valueBytes = 1 << 20
+		head := f.AppendLive(f.NewPut("key", "", string(make([]byte, valueBytes))))
+		f.first.waitForHead()
+		newLookup := func(rowCount int) *genpinv1.Lookup {
+			return &genpinv1.Lookup{Generation: head, Key: []byte("key"), Subkeys: make([][]byte, rowCount)}
+		}
+		const rowLimit = limits.MaxResponseBytes / valueBytes
+		response, err := f.first.SendRequest(&genpinv1.StoreReadRequest{Lookups: []*genpinv1.Lookup{
+			newLookup(rowLimit + 1), newLookup(2), newLookup(rowLimit - 1), newLookup(1),
+		}})
+		require.NoError(t, err)
+		require.EqualValues(t, apierror.LimitExceeded, response.Lookups[0].Error.GetReason())
+		require.Len(t, response.Lookups[1].Rows, 2)
+		require.EqualValues(t, apierror.Overloaded, response.Lookups[2].Error.GetReason())
+		require.Empty(t, response.Lookups[2].Rows)
+		require.Len(t, response.Lookups[3].Rows, 1)
+	})
 }
 
 func TestInvalidRequests(t *testing.T) {
-	f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
-	f.first.startProcess()
-	head := f.first.waitForHead()
-	response, err := f.first.SendRequest(&genpinv1.StoreReadRequest{
-		Lookups:  []*genpinv1.Lookup{{Key: []byte("key")}, {Generation: head, Key: make([]byte, 100_000), ScanLimit: 1<<32 - 1}},
-		Searches: []*genpinv1.SearchQuery{{Generation: head, K: 1}},
-	})
-	require.NoError(t, err)
-	require.EqualValues(t, apierror.InvalidArgument, response.Lookups[0].Error.GetReason())
-	require.Equal(t, "feature", response.Lookups[0].Error.Metadata[apierror.KeyStore])
-	require.Zero(t, response.Lookups[1].SizeVT())
-	require.EqualValues(t, apierror.InvalidArgument, response.Searches[0].Error.GetReason())
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t, genpinv1.Store_STORE_FEATURE, nil)
+		f.first.startProcess()
+		head := f.first.waitForHead()
+		response, err := f.first.SendRequest(&genpinv1.StoreReadRequest{
+			Lookups:  []*genpinv1.Lookup{{Key: []byte("key")}, {Generation: head, Key: make([]byte, 100_000), ScanLimit: 1<<32 - 1}},
+			Searches: []*genpinv1.SearchQuery{{Generation: head, K: 1}},
+		})
+		require.NoError(t, err)
+		require.EqualValues(t, apierror.InvalidArgument, response.Lookups[0].Error.GetReason())
+		require.Equal(t, "feature", response.Lookups[0].Error.Metadata[apierror.KeyStore])
+		require.Zero(t, response.Lookups[1].SizeVT())
+		require.EqualValues(t, apierror.InvalidArgument, response.Searches[0].Error.GetReason())
 
-	stream, err := f.first.Client.Read(t.Context())
-	require.NoError(t, err)
-	require.NoError(t, stream.SendMsg(node.RawMessage{0x12, 0x05, 0x08}))
-	_, err = stream.Recv()
-	require.Equal(t, apierror.InvalidArgument, apierror.GetReason(err))
+		stream, err := f.first.Client.Read(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, stream.SendMsg(node.RawMessage{0x12, 0x05, 0x08}))
+		_, err = stream.Recv()
+		require.Equal(t, apierror.InvalidArgument, apierror.GetReason(err))
+	})
 }

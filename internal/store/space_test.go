@@ -54,42 +54,46 @@ func (r *testReplica) waitForHeadOrFullDisk() *genpinv1.ReplicaReport {
 }
 
 func TestCommitsLeaveTheSpaceOfCheckpoints(t *testing.T) {
-	const keyCount, valueBytes, overwriteCount = 64, 64 << 10, 2 * 64
-	const dataBytes, diskBytes = keyCount * valueBytes, 3 * keyCount * valueBytes
-	f := newFixture(t, genpinv1.Store_STORE_GRAPH, nil)
-	disk := f.first.startOnSizedDisk(diskBytes)
-	f.first.setPaused(local.FailpointCheckpointUnsynced, true)
-	f.SetFloor(f.GetHead() + keyCount + overwriteCount)
-	for index := range keyCount + overwriteCount {
-		f.AppendLive(f.NewPut(fmt.Sprint("key", index%keyCount), "a", strings.Repeat("x", valueBytes)))
-	}
-	report := f.first.waitForHeadOrFullDisk()
-	require.Less(t, report.DurableGeneration, f.GetHead(), "the log has taken the space of the checkpoint")
-	f.first.waitUntilPaused(local.FailpointCheckpointUnsynced)
-	require.LessOrEqual(t, disk.sumFileSizes("/"), uint64(diskBytes))
-	require.Greater(t, disk.sumFileSizes("/"), uint64(dataBytes))
+	nodetest.Simulate(t, func(t *testing.T) {
+		const keyCount, valueBytes, overwriteCount = 64, 64 << 10, 2 * 64
+		const dataBytes, diskBytes = keyCount * valueBytes, 3 * keyCount * valueBytes
+		f := newFixture(t, genpinv1.Store_STORE_GRAPH, nil)
+		disk := f.first.startOnSizedDisk(diskBytes)
+		f.first.setPaused(local.FailpointCheckpointUnsynced, true)
+		f.SetFloor(f.GetHead() + keyCount + overwriteCount)
+		for index := range keyCount + overwriteCount {
+			f.AppendLive(f.NewPut(fmt.Sprint("key", index%keyCount), "a", strings.Repeat("x", valueBytes)))
+		}
+		report := f.first.waitForHeadOrFullDisk()
+		require.Less(t, report.DurableGeneration, f.GetHead(), "the log has taken the space of the checkpoint")
+		f.first.waitUntilPaused(local.FailpointCheckpointUnsynced)
+		require.LessOrEqual(t, disk.sumFileSizes("/"), uint64(diskBytes))
+		require.Greater(t, disk.sumFileSizes("/"), uint64(dataBytes))
 
-	f.first.setPaused(local.FailpointCheckpointUnsynced, false)
-	head := f.first.waitForHead()
-	f.WaitForPhase(f.first.name, genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
-	f.first.RequireOutcome(head, "")
+		f.first.setPaused(local.FailpointCheckpointUnsynced, false)
+		head := f.first.waitForHead()
+		f.WaitForPhase(f.first.name, genpinv1.ReplicaPhase_REPLICA_PHASE_SERVING)
+		f.first.RequireOutcome(head, "")
+	})
 }
 
 func TestHistoryIsCollectedWhileCommitsWaitForSpace(t *testing.T) {
-	const valueBytes, versionCount = 64 << 10, 16
-	f := newFixture(t, genpinv1.Store_STORE_GRAPH, nil)
-	disk := f.first.startOnSizedDisk(64 << 20)
-	overwriteKey := func() { f.AppendLive(f.NewPut("key", "a", strings.Repeat("x", valueBytes))) }
-	for range versionCount {
+	nodetest.Simulate(t, func(t *testing.T) {
+		const valueBytes, versionCount = 64 << 10, 16
+		f := newFixture(t, genpinv1.Store_STORE_GRAPH, nil)
+		disk := f.first.startOnSizedDisk(64 << 20)
+		overwriteKey := func() { f.AppendLive(f.NewPut("key", "a", strings.Repeat("x", valueBytes))) }
+		for range versionCount {
+			overwriteKey()
+		}
+		durable := f.first.waitForHead()
+		// A checkpoint fits only without the history.
+		disk.totalBytes.Store(disk.sumFileSizes("/") + versionCount/2*valueBytes)
 		overwriteKey()
-	}
-	durable := f.first.waitForHead()
-	// A checkpoint fits only without the history.
-	disk.totalBytes.Store(disk.sumFileSizes("/") + versionCount/2*valueBytes)
-	overwriteKey()
-	require.Equal(t, durable, f.first.waitForHeadOrFullDisk().DurableGeneration)
-	f.first.RequireOutcome(durable, "")
+		require.Equal(t, durable, f.first.waitForHeadOrFullDisk().DurableGeneration)
+		f.first.RequireOutcome(durable, "")
 
-	f.SetFloor(durable)
-	f.first.RequireOutcome(f.first.waitForHead(), "")
+		f.SetFloor(durable)
+		f.first.RequireOutcome(f.first.waitForHead(), "")
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/bilmora/genpin/test/audit"
 	"github.com/bilmora/genpin/test/audit/checker"
 	"github.com/bilmora/genpin/test/audit/recorder"
+	"github.com/bilmora/genpin/test/simulation/bubble"
 )
 
 // DefaultWorkload has every kind of client of the audit, except Python's and the bursts that overload a gateway.
@@ -23,7 +24,7 @@ var DefaultWorkload = recorder.Options{
 func (c *Cluster) RecordAudit(workload recorder.Options, injectFaults func()) *checker.Report {
 	c.T.Helper()
 	options := audit.Options{
-		Directory: c.Platform.Directory, Seed: c.Platform.Seed, Duration: maxSimulatedTime,
+		Directory: c.Platform.Directory, Seed: c.Platform.Seed, Duration: bubble.MaxSimulatedTime,
 		RecoveryTimeout: RecoveryTimeout, Workload: workload,
 	}
 	require.NoError(c.T, audit.RecordScenario(c.T.Context(), c.Supervisor, options, func(context.Context) error {

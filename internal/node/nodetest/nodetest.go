@@ -1,4 +1,5 @@
-// Package nodetest runs nodes inside a test's process, on real loopback sockets.
+// Package nodetest runs nodes inside a test's process: on a simulated clock and network within [Simulate], and otherwise
+// on real loopback sockets.
 package nodetest
 
 import (
@@ -23,7 +24,7 @@ const readyTimeout = 30 * time.Second
 // NewConfig generates a loopback cluster in a temporary directory. The test may change it before it starts a node.
 func NewConfig(t testing.TB, shape cluster.Shape) *cluster.Config {
 	t.Helper()
-	config, err := cluster.NewLoopback(shape, t.TempDir())
+	config, err := cluster.Generate(shape, t.TempDir(), assignAddresses)
 	require.NoError(t, err)
 	t.Cleanup(config.ReleasePorts)
 	return config
@@ -41,7 +42,7 @@ type Instance struct {
 // disk. The test fails if the role returns an error.
 func Start(t testing.TB, config *cluster.Config, name string, run node.RunFunc, fileSystem vfs.FS) *Instance {
 	t.Helper()
-	n, err := node.New(config, name, node.Options{FS: fileSystem, LogHandler: slog.NewTextHandler(testlog.GetWriter(t), nil)})
+	n, err := node.New(config, name, node.Options{FS: fileSystem, Network: GetNetwork(), LogHandler: slog.NewTextHandler(testlog.GetWriter(t), nil)})
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
@@ -73,7 +74,7 @@ func StartServices(t testing.TB, config *cluster.Config, name string, register f
 // WaitUntilServing waits until the role listens and has called SetServing(true).
 func (i *Instance) WaitUntilServing() {
 	i.t.Helper()
-	dialer, err := node.NewDialer(i.Config)
+	dialer, err := node.NewDialerOn(GetNetwork(), i.Config)
 	require.NoError(i.t, err)
 	defer dialer.Close()
 	ctx, cancel := context.WithTimeout(context.Background(), readyTimeout)
@@ -93,7 +94,7 @@ func (i *Instance) SetFaults(request *faultpb.SetFaultsRequest) *faultpb.SetFaul
 // Dial returns a connection from the test to the named node. No partition affects it.
 func Dial(t testing.TB, config *cluster.Config, name string) *grpc.ClientConn {
 	t.Helper()
-	dialer, err := node.NewDialer(config)
+	dialer, err := node.NewDialerOn(GetNetwork(), config)
 	require.NoError(t, err)
 	t.Cleanup(func() { dialer.Close() })
 	connection, err := dialer.Dial(name)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"math/rand/v2"
-	"net"
 	"sync"
 	"testing"
 	"time"
@@ -22,7 +21,7 @@ func ThrottleNode(t testing.TB, spec *cluster.Node) {
 	t.Helper()
 	listenAddress := NewConfig(t, cluster.Shape{}).Gateways[0].Address
 	spec.ListenAddress = listenAddress
-	listener, err := net.Listen("tcp", spec.Address)
+	listener, err := GetNetwork().Listen(spec.Address)
 	require.NoError(t, err)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
@@ -33,7 +32,7 @@ func ThrottleNode(t testing.TB, spec *cluster.Node) {
 			if err != nil {
 				return
 			}
-			outbound, err := net.Dial("tcp", listenAddress)
+			outbound, err := GetNetwork().Dial(t.Context(), listenAddress)
 			if err != nil {
 				inbound.Close()
 				continue
