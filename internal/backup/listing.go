@@ -22,8 +22,7 @@ func ListObjects(ctx context.Context, bucket *blob.Bucket, prefix string) (objec
 	iterator := bucket.List(&blob.ListOptions{Prefix: prefix})
 	for {
 		object, err := iterator.Next(ctx)
-		// The iterator's sentinel is not wrapped. A failure can wrap io.EOF.
-		if err == io.EOF {
+		if err == io.EOF { //nolint:errorlint // The sentinel is not wrapped, and a failure can wrap io.EOF.
 			break
 		}
 		if err != nil {
