@@ -51,11 +51,11 @@ func newFixture(t *testing.T, isDirect, hasClientStream bool, handle func(grpc.S
 	f := &fixture{description: grpc.StreamDesc{StreamName: "Call", ClientStreams: hasClientStream, ServerStreams: true,
 		Handler: func(_ any, stream grpc.ServerStream) error { return handle(stream) }}}
 	service := &grpc.ServiceDesc{ServiceName: "test.Service", Streams: []grpc.StreamDesc{f.description}}
-	f.server = NewServer(insecure.NewCredentials(), testEncoding, func(ctx context.Context, _ string) error {
+	f.server = NewServer(insecure.NewCredentials(), testEncoding, func(ctx context.Context, _ string) (context.Context, error) {
 		if f.isRefusing.Load() {
-			return status.Errorf(codes.PermissionDenied, "%v", metadata.ValueFromIncomingContext(ctx, "caller"))
+			return ctx, status.Errorf(codes.PermissionDenied, "%v", metadata.ValueFromIncomingContext(ctx, "caller"))
 		}
-		return nil
+		return ctx, nil
 	})
 	f.server.RegisterService(service, nil)
 	var options []grpc.ServerOption

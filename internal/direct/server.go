@@ -36,7 +36,7 @@ const (
 type Server struct {
 	credentials.TransportCredentials
 	encoding Encoding
-	admit    func(ctx context.Context, method string) error
+	admit    AdmitFunc
 	handlers map[string]handler
 
 	ctx     context.Context
@@ -52,9 +52,12 @@ type handler struct {
 	implementation any
 }
 
-// NewServer wraps the credentials of a gRPC server. admit runs before each call, with the peer and the
-// metadata in ctx, and refuses the call by returning an error.
-func NewServer(inner credentials.TransportCredentials, encoding Encoding, admit func(ctx context.Context, method string) error) *Server {
+// AdmitFunc runs before each stream, with the peer and the metadata in ctx. It returns the stream's context, which must
+// derive from ctx, or a refusal.
+type AdmitFunc func(ctx context.Context, method string) (context.Context, error)
+
+// NewServer wraps the credentials of a gRPC server.
+func NewServer(inner credentials.TransportCredentials, encoding Encoding, admit AdmitFunc) *Server {
 	s := &Server{TransportCredentials: inner, encoding: encoding, admit: admit, handlers: map[string]handler{}}
 	s.sharingPermits = semaphore.NewWeighted(maxSharedStreams)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -123,8 +126,10 @@ func (s *Server) runCall(call *serverStream) error {
 	timeout.Stop()
 	method := header.Get(methodKey)
 	if err == nil {
-		call.ctx = metadata.NewIncomingContext(call.ctx, metadata.MD(header))
-		err = s.admit(call.ctx, method)
+		var admitted context.Context
+		if admitted, err = s.admit(metadata.NewIncomingContext(call.ctx, metadata.MD(header)), method); err == nil {
+			call.ctx = admitted
+		}
 	}
 	var channel *sharedChannel
 	if err == nil && call.socket.raw != nil {

@@ -83,7 +83,6 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 	loops.scaler.MaxCount = min(node.GetMaxProcessorCount()/processorsPerLoop, largeLoop)
 	configure(loops)
 	reads := &readService{
-		authorizer:   n.Authorizer,
 		clock:        clock,
 		callers:      unaryCallers{unsent: unsent},
 		unsent:       unsent,

@@ -15,6 +15,7 @@ import (
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/jsoninput"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/wire"
 )
 
@@ -104,8 +105,7 @@ func (h *httpReadHandler) decodeRead(request *http.Request, buffers *httpBuffers
 	if err != nil {
 		return nil, err
 	}
-	grant := h.service.authorizer.FindGrant(request.Header.Get("Authorization"))
-	r := h.service.decodeRequest(buffers.encoded, grant, h.service.clock.getTime(), timeout)
+	r := h.service.decodeRequest(buffers.encoded, security.GetGrant(request.Context()), h.service.clock.getTime(), timeout)
 	r.IsJSON = true
 	r.Traceparent = request.Header.Get("Traceparent")
 	return r, nil

@@ -35,7 +35,6 @@ type readService struct {
 	genpinv1.UnimplementedReadServiceServer
 	config       *cluster.Config
 	getEndpoints func() *genpinv1.Endpoints
-	authorizer   *security.Authorizer
 	clock        clock
 	loops        *loopPool
 	gate         *receiveGate
@@ -125,7 +124,7 @@ func (s *readService) getUnaryCaller(ctx context.Context) *caller {
 
 // decodeRead returns the read of a unary call. It does not retain request.
 func (s *readService) decodeRead(ctx context.Context, request []byte) *read.Read {
-	r := s.decodeRequest(request, s.authorizer.FindCallGrant(ctx), s.clock.getTime(), getReadTimeout(ctx))
+	r := s.decodeRequest(request, security.GetGrant(ctx), s.clock.getTime(), getReadTimeout(ctx))
 	r.Traceparent = getTraceparent(ctx)
 	return r
 }

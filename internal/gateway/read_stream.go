@@ -73,7 +73,7 @@ type readStream struct {
 func (s *readService) serveReadStream(_ any, stream grpc.ServerStream) error {
 	node.PrefaultHeap()
 	r := &readStream{service: s, stream: stream, hasResults: make(chan struct{}, 1)}
-	r.grant = s.authorizer.FindCallGrant(stream.Context())
+	r.grant = security.GetGrant(stream.Context())
 	r.sender, _ = stream.(direct.Sender)
 	r.caller = newCaller(r, direct.GetConnection(stream.Context()), s.unsent)
 	err := r.serveRequests()

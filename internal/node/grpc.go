@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"strings"
@@ -84,7 +83,7 @@ func (n *Node) newGRPCServer() *GRPCServer {
 		grpc.ConnectionTimeout(keepaliveTimeout),
 		grpc.WaitForHandlers(true),
 		grpc.InTapHandle(func(ctx context.Context, info *tap.Info) (context.Context, error) {
-			return ctx, n.admitCall(ctx, info.FullMethodName, info.Header)
+			return n.admitCall(ctx, info.FullMethodName, info.Header)
 		}),
 	}
 	transportCredentials := insecure.NewCredentials()
@@ -92,9 +91,12 @@ func (n *Node) newGRPCServer() *GRPCServer {
 		transportCredentials = credentials.NewTLS(n.credentials.NewServerConfig())
 	}
 	encoding := direct.Encoding{Codec: codec{}, MaxMessageBytes: maxReceiveSize}
-	directServer := direct.NewServer(transportCredentials, encoding, func(ctx context.Context, method string) error {
+	directServer := direct.NewServer(transportCredentials, encoding, func(ctx context.Context, method string) (context.Context, error) {
+		if err := n.identifyCaller(ctx); err != nil {
+			return ctx, err
+		}
 		headers, _ := metadata.FromIncomingContext(ctx)
-		return cmp.Or(n.identifyCaller(ctx), n.admitCall(ctx, method, headers))
+		return n.admitCall(ctx, method, headers)
 	})
 	options = append(options, grpc.Creds(directServer))
 	if n.Faults != nil {
@@ -107,16 +109,25 @@ func (n *Node) newGRPCServer() *GRPCServer {
 }
 
 // admitCall runs on a call's headers, so a refused caller cannot make the node buffer or decode a message.
-func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD) error {
+func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD) (context.Context, error) {
 	if err := n.checkClusterID(getHeader(headers, clusterIDHeader)); err != nil {
-		return err
+		return ctx, err
 	}
 	if target := getHeader(headers, targetHeader); target != "" && target != n.Name {
-		return apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
+		return ctx, apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
 	}
-	if err := n.authorizeCall(ctx, getMethodScope(method), headers); err != nil {
-		return err
+	admission, err := n.Authorizer.Authorize(getMethodScope(method), getTLSState(ctx), getHeader(headers, "authorization"))
+	if err == nil {
+		err = n.checkCallingNode(ctx, method, headers)
 	}
+	if err != nil {
+		return ctx, err
+	}
+	return admission.BindCall(ctx, func() { direct.GetConnection(ctx).Close() }), nil
+}
+
+// checkCallingNode refuses a node with another layout or an earlier format, or one that is no member.
+func (n *Node) checkCallingNode(ctx context.Context, method string, headers metadata.MD) error {
 	// A caller that is wrong about the members must be able to learn them.
 	isMembershipCall := strings.HasPrefix(method, "/genpin.v1.MembershipService/")
 	if err := n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader), !isMembershipCall); err != nil {
@@ -141,17 +152,14 @@ func (n *Node) checkClusterID(clusterID string) error {
 	return nil
 }
 
-func (n *Node) authorizeCall(ctx context.Context, scope security.Scope, headers metadata.MD) error {
-	if n.Authorizer == nil {
-		return nil
-	}
-	var connectionState *tls.ConnectionState
+// getTLSState returns nil for a call without TLS.
+func getTLSState(ctx context.Context) *tls.ConnectionState {
 	if caller, ok := peer.FromContext(ctx); ok {
 		if tlsInfo, ok := caller.AuthInfo.(credentials.TLSInfo); ok {
-			connectionState = &tlsInfo.State
+			return &tlsInfo.State
 		}
 	}
-	return n.Authorizer.Authorize(scope, connectionState, getHeader(headers, "authorization"))
+	return nil
 }
 
 // getMethodScope returns what a gRPC method requires. A service that is not listed is internal.

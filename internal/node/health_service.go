@@ -56,7 +56,7 @@ func (n *Node) newHealthServiceDescription() *grpc.ServiceDesc {
 
 func (c *healthCalls) runCall(ctx context.Context, handle func() error) error {
 	headers, _ := metadata.FromIncomingContext(ctx)
-	if c.node.authorizeCall(ctx, security.ScopeAny, headers) == nil {
+	if _, err := c.node.Authorizer.Authorize(security.ScopeAny, getTLSState(ctx), getHeader(headers, "authorization")); err == nil {
 		return handle()
 	}
 	connection := direct.GetConnection(ctx)

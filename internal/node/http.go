@@ -3,9 +3,11 @@ package node
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/pprof"
 	"os"
@@ -14,7 +16,6 @@ import (
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -81,10 +82,6 @@ func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 		runtime.WithRoutingErrorHandler(writeRoutingError),
 		// The fallback would let a header change the method after authorization.
 		runtime.WithDisablePathLengthFallback(),
-		// By default a header that is not printable ASCII is dropped, and the call would lose its token's limits.
-		runtime.WithMetadata(func(_ context.Context, request *http.Request) metadata.MD {
-			return metadata.Pairs("authorization", request.Header.Get("Authorization"))
-		}),
 	)
 	mux := http.NewServeMux()
 	mux.Handle("/v1/", jsonMux)
@@ -137,6 +134,17 @@ func writeRoutingError(ctx context.Context, mux *runtime.ServeMux, marshaler run
 	runtime.DefaultHTTPErrorHandler(ctx, mux, marshaler, writer, request, &runtime.HTTPStatusError{HTTPStatus: httpStatus, Err: err})
 }
 
+type connectionKey struct{}
+
+// addConnection is http.Server.ConnContext.
+func addConnection(ctx context.Context, connection net.Conn) context.Context {
+	// Closing the TLS connection would first wait to send an alert.
+	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+		connection = tlsConnection.NetConn()
+	}
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
 // newHTTPHandler adds authorization and the body limit to the HTTP mux. Cross-origin writes are refused, so that
 // a web page cannot change a local cluster that has no tokens.
 func (n *Node) newHTTPHandler() http.Handler {
@@ -145,12 +153,13 @@ func (n *Node) newHTTPHandler() http.Handler {
 			n.WriteHTTPError(writer, request, err)
 			return
 		}
-		if n.Authorizer != nil {
-			if err := n.Authorizer.Authorize(getRouteScope(request), request.TLS, request.Header.Get("Authorization")); err != nil {
-				n.WriteHTTPError(writer, request, err)
-				return
-			}
+		admission, err := n.Authorizer.Authorize(getRouteScope(request), request.TLS, request.Header.Get("Authorization"))
+		if err != nil {
+			n.WriteHTTPError(writer, request, err)
+			return
 		}
+		connection := request.Context().Value(connectionKey{}).(net.Conn)
+		request = request.WithContext(admission.BindCall(request.Context(), func() { connection.Close() }))
 		controller := http.NewResponseController(writer)
 		body := &requestBody{ReadCloser: request.Body, transfer: transfer{set: &n.largeRequests, setDeadline: controller.SetReadDeadline}}
 		defer body.releaseBytes()

@@ -138,17 +138,16 @@ func TestInternalServicesNeedACertificateOfTheCluster(t *testing.T) {
 // tokenNameServer returns the name of the caller's token as the session token.
 type tokenNameServer struct {
 	genpinv1.UnimplementedReadServiceServer
-	authorizer *security.Authorizer
 }
 
 func (s tokenNameServer) GetContext(ctx context.Context, _ *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
-	return &genpinv1.GetContextResponse{SessionToken: s.authorizer.FindCallGrant(ctx).GetName()}, nil
+	return &genpinv1.GetContextResponse{SessionToken: security.GetGrant(ctx).GetName()}, nil
 }
 
 func TestHTTPCallHasTheLimitsOfTheTokenThatAuthorizedIt(t *testing.T) {
 	config, clientTLS := newSecureConfig(t)
 	instance := nodetest.StartServices(t, config, "gateway-0", func(n *node.Node) {
-		assert.NoError(t, genpinv1.RegisterReadServiceHandlerServer(t.Context(), n.JSON, tokenNameServer{authorizer: n.Authorizer}))
+		assert.NoError(t, genpinv1.RegisterReadServiceHandlerServer(t.Context(), n.JSON, tokenNameServer{}))
 	})
 	tokens, err := security.LoadTokens(config.Security.TokenFile)
 	require.NoError(t, err)

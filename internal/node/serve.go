@@ -33,6 +33,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	defer httpListener.Close()
 	httpServer := &http.Server{
 		Handler:           n.newHTTPHandler(),
+		ConnContext:       addConnection,
 		ReadHeaderTimeout: 10 * time.Second,
 		ReadTimeout:       time.Minute,
 		IdleTimeout:       2 * time.Minute,

@@ -18,15 +18,14 @@ import (
 // a forwarded call has no token. A method that it lacks is unimplemented, so none can be added without its check.
 type grantChecker struct {
 	genpinv1.UnimplementedAppendServiceServer
-	server     genpinv1.AppendServiceServer
-	authorizer *security.Authorizer
-	cuts       cutlog.Log
+	server genpinv1.AppendServiceServer
+	cuts   cutlog.Log
 }
 
 func callIfAdmitted[Request, Response any](
-	ctx context.Context, c grantChecker, write security.Write, method func(context.Context, Request) (*Response, error), request Request,
+	ctx context.Context, write security.Write, method func(context.Context, Request) (*Response, error), request Request,
 ) (*Response, error) {
-	if err := c.authorizer.FindCallGrant(ctx).AdmitWrite(ctx, write); err != nil {
+	if err := security.GetGrant(ctx).AdmitWrite(ctx, write); err != nil {
 		return nil, err
 	}
 	return method(ctx, request)
@@ -55,7 +54,7 @@ func describeAppend(request *genpinv1.AppendRequest) security.Write {
 
 // Append implements AppendService.
 func (c grantChecker) Append(ctx context.Context, request *genpinv1.AppendRequest) (*genpinv1.AppendResponse, error) {
-	return callIfAdmitted(ctx, c, describeAppend(request), c.server.Append, request)
+	return callIfAdmitted(ctx, describeAppend(request), c.server.Append, request)
 }
 
 type appendCall = grpc.BidiStreamingServer[genpinv1.AppendRequest, genpinv1.AppendResponse]
@@ -75,12 +74,12 @@ func (c checkedAppendCall) Recv() (*genpinv1.AppendRequest, error) {
 
 // StreamAppends implements AppendService.
 func (c grantChecker) StreamAppends(call appendCall) error {
-	return c.server.StreamAppends(checkedAppendCall{call, c.authorizer.FindCallGrant(call.Context())})
+	return c.server.StreamAppends(checkedAppendCall{call, security.GetGrant(call.Context())})
 }
 
 // Erase implements AppendService.
 func (c grantChecker) Erase(ctx context.Context, request *genpinv1.EraseRequest) (*genpinv1.AppendResponse, error) {
-	return callIfAdmitted(ctx, c, security.Write{HasOnlyGroups: hasOtherData, EventCount: len(request.EntityIds)}, c.server.Erase, request)
+	return callIfAdmitted(ctx, security.Write{HasOnlyGroups: hasOtherData, EventCount: len(request.EntityIds)}, c.server.Erase, request)
 }
 
 // OpenStream implements AppendService. A followed stream can fail the reads of its write set, so that must be the token's.
@@ -94,17 +93,17 @@ func (c grantChecker) OpenStream(ctx context.Context, request *genpinv1.OpenStre
 		onlyGroups := &genpinv1.WriteSet{FeatureGroups: declared.FeatureGroups}
 		return declared.SizeVT() == onlyGroups.SizeVT() && !slices.ContainsFunc(declared.FeatureGroups, isOutside)
 	}}
-	return callIfAdmitted(ctx, c, write, c.server.OpenStream, request)
+	return callIfAdmitted(ctx, write, c.server.OpenStream, request)
 }
 
 // GetStream implements AppendService.
 func (c grantChecker) GetStream(ctx context.Context, request *genpinv1.GetStreamRequest) (*genpinv1.StreamState, error) {
-	return callIfAdmitted(ctx, c, security.Write{Stream: request.Stream}, c.server.GetStream, request)
+	return callIfAdmitted(ctx, security.Write{Stream: request.Stream}, c.server.GetStream, request)
 }
 
 // DeleteStream implements AppendService.
 func (c grantChecker) DeleteStream(ctx context.Context, request *genpinv1.DeleteStreamRequest) (*genpinv1.DeleteStreamResponse, error) {
-	return callIfAdmitted(ctx, c, security.Write{Stream: request.Stream}, c.server.DeleteStream, request)
+	return callIfAdmitted(ctx, security.Write{Stream: request.Stream}, c.server.DeleteStream, request)
 }
 
 // CreateSourceMarker implements AppendService.
@@ -122,7 +121,7 @@ func (c grantChecker) GetSchema(ctx context.Context, request *genpinv1.GetSchema
 // ListItems implements AppendService.
 func (c grantChecker) ListItems(request *genpinv1.ListItemsRequest, call grpc.ServerStreamingServer[genpinv1.ListItemsResponse]) error {
 	write := security.Write{IsOutsideStreams: true, HasOnlyGroups: hasOtherData}
-	if err := c.authorizer.FindCallGrant(call.Context()).AdmitWrite(call.Context(), write); err != nil {
+	if err := security.GetGrant(call.Context()).AdmitWrite(call.Context(), write); err != nil {
 		return err
 	}
 	return c.server.ListItems(request, call)
@@ -140,16 +139,34 @@ func describeBackfill(store genpinv1.Store, name, replacedGroup string, events [
 	}}
 }
 
+// releaseBackfillState returns state only to a caller that may use its backfill. A call can return a backfill that its
+// admission has not seen: one that it resumes, or one that has ended.
+func releaseBackfillState(ctx context.Context, state *genpinv1.BackfillState, err error) (*genpinv1.BackfillState, error) {
+	if err != nil {
+		return nil, err
+	}
+	write := describeBackfill(state.Store, state.Name, state.ReplacedGroup, nil)
+	write.Owner = state.Owner
+	if err := security.GetGrant(ctx).AdmitWrite(ctx, write); err != nil {
+		return nil, err
+	}
+	return state, nil
+}
+
 // BeginBackfill implements AppendService.
 func (c grantChecker) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackfillRequest) (*genpinv1.BackfillState, error) {
-	return callIfAdmitted(ctx, c, describeBackfill(request.Store, request.Name, request.ReplacedGroup, nil), c.server.BeginBackfill, request)
+	if grant := security.GetGrant(ctx); !grant.IsUnlimited() {
+		request.Owner = grant.GetName()
+	}
+	state, err := callIfAdmitted(ctx, describeBackfill(request.Store, request.Name, request.ReplacedGroup, nil), c.server.BeginBackfill, request)
+	return releaseBackfillState(ctx, state, err)
 }
 
 // admitBackfillCall checks a call that names its backfill by beginGeneration. One that is not the store's latest has
 // ended, and the call can only get its final state.
-func (c grantChecker) admitBackfillCall(ctx context.Context, store genpinv1.Store, beginGeneration uint64, events []*genpinv1.Event) (err error) {
-	grant := c.authorizer.FindCallGrant(ctx)
-	if grant == nil {
+func (c grantChecker) admitBackfillCall(ctx context.Context, store genpinv1.Store, beginGeneration uint64, events []*genpinv1.Event, liveStream string) (err error) {
+	grant := security.GetGrant(ctx)
+	if grant.IsUnlimited() {
 		return nil
 	}
 	head := c.cuts.GetHead()
@@ -161,25 +178,29 @@ func (c grantChecker) admitBackfillCall(ctx context.Context, store genpinv1.Stor
 	if head.GetGeneration() < beginGeneration {
 		return apierror.NewInvalidField("begin_generation", beginGeneration, "the newest generation is %d", head.GetGeneration())
 	}
-	backfill := sequencer.FindBackfill(c.cuts.GetHeadCut(), store)
-	if backfill.GetBeginGeneration() != beginGeneration {
-		return grant.AdmitWrite(ctx, security.Write{IsOutsideStreams: true})
+	write := security.Write{IsOutsideStreams: true}
+	if backfill := sequencer.FindBackfill(c.cuts.GetHeadCut(), store); backfill.GetBeginGeneration() == beginGeneration {
+		write = describeBackfill(store, backfill.GetName(), backfill.GetReplacedGroup(), events)
+		write.Owner = backfill.GetOwner()
 	}
-	return grant.AdmitWrite(ctx, describeBackfill(store, backfill.GetName(), backfill.GetReplacedGroup(), events))
+	write.LiveStream = liveStream
+	return grant.AdmitWrite(ctx, write)
 }
 
 // StageBackfillChunk implements AppendService.
 func (c grantChecker) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
-	if err := c.admitBackfillCall(ctx, chunk.Store, chunk.BeginGeneration, chunk.Events); err != nil {
+	if err := c.admitBackfillCall(ctx, chunk.Store, chunk.BeginGeneration, chunk.Events, chunk.LiveStream); err != nil {
 		return nil, err
 	}
-	return c.server.StageBackfillChunk(ctx, chunk)
+	state, err := c.server.StageBackfillChunk(ctx, chunk)
+	return releaseBackfillState(ctx, state, err)
 }
 
 // EndBackfill implements AppendService.
 func (c grantChecker) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest) (*genpinv1.BackfillState, error) {
-	if err := c.admitBackfillCall(ctx, request.Store, request.BeginGeneration, nil); err != nil {
+	if err := c.admitBackfillCall(ctx, request.Store, request.BeginGeneration, nil, ""); err != nil {
 		return nil, err
 	}
-	return c.server.EndBackfill(ctx, request)
+	state, err := c.server.EndBackfill(ctx, request)
+	return releaseBackfillState(ctx, state, err)
 }

@@ -140,7 +140,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	archiver := newArchiver(env, groups, health.feed, setArchive)
 
 	registerGauges(n.Metrics, groups, health.feed, admission, setArchive)
-	guardedAppends := grantChecker{server: appends, authorizer: n.Authorizer, cuts: groups.cuts}
+	guardedAppends := grantChecker{server: appends, cuts: groups.cuts}
 	n.GRPC.RegisterService(ingest.NewServiceDescription(), guardedAppends)
 	n.RegisterEndpoints()
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)

@@ -1329,6 +1329,8 @@ type BackfillRecord struct {
 	IsInternal bool `protobuf:"varint,8,opt,name=is_internal,json=isInternal,proto3" json:"is_internal,omitempty"`
 	// As in BeginBackfillRequest.
 	ReplacedGroup string `protobuf:"bytes,9,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
+	// As in BackfillState.
+	Owner         string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1422,6 +1424,13 @@ func (x *BackfillRecord) GetIsInternal() bool {
 func (x *BackfillRecord) GetReplacedGroup() string {
 	if x != nil {
 		return x.ReplacedGroup
+	}
+	return ""
+}
+
+func (x *BackfillRecord) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -2350,7 +2359,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\asources\x18\x03 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\"V\n" +
 	"\fPartialEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12(\n" +
-	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\xf5\x02\n" +
+	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\x8b\x03\n" +
 	"\x0eBackfillRecord\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2361,7 +2370,9 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x11resume_generation\x18\a \x01(\x04R\x10resumeGeneration\x12\x1f\n" +
 	"\vis_internal\x18\b \x01(\bR\n" +
 	"isInternal\x12%\n" +
-	"\x0ereplaced_group\x18\t \x01(\tR\rreplacedGroup\"\xe9\x03\n" +
+	"\x0ereplaced_group\x18\t \x01(\tR\rreplacedGroup\x12\x14\n" +
+	"\x05owner\x18\n" +
+	" \x01(\tR\x05owner\"\xe9\x03\n" +
 	"\vEntryHeader\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1d\n" +

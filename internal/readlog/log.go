@@ -136,9 +136,8 @@ func (l *Log) handleWriteResult(err error) {
 }
 
 func (l *Log) writeRead(read queuedRead) (err error) {
-	if err := completeRecord(&read.record, read.answer); err != nil {
-		return err
-	}
+	// A record that cannot be completed still has its caller and its request, and says nothing about the file.
+	l.reportFailure(completeRecord(&read.record, read.answer))
 	if l.file == nil {
 		path := filepath.Join(l.Directory, time.Now().UTC().Format(fileTimeLayout)+fileSuffix)
 		if l.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600); err != nil {

@@ -65,3 +65,18 @@ func TestUnloggedReadsAreCounted(t *testing.T) {
 	log.Run(ctx)
 	require.EqualValues(t, maxQueuedCount+1, testutil.ToFloat64(log.droppedReads))
 }
+
+// K1314
+func TestUndecodableReadIsLoggedBesideTheOthers(t *testing.T) {
+	directory := t.TempDir()
+	log := openLog(t, directory)
+	log.AddRead("before", nil, nil)
+	log.AddRead("undecodable", []byte{0x20, 0}, nil)
+	log.AddRead("after", nil, nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	log.Run(ctx)
+	content, err := os.ReadFile(listFiles(t, directory)[0])
+	require.NoError(t, err)
+	require.Regexp(t, `"before".*\n.*"undecodable".*\n.*"after"`, string(content))
+}

@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"google.golang.org/grpc/metadata"
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/wait"
@@ -58,12 +57,12 @@ func (a *Authorizer) setTokens(tokens []Token) {
 		if grants[hash] == nil {
 			grants[hash] = &Grant{}
 		}
-		grants[hash].rights.Store(newRights(token, a.operations))
+		grants[hash].setRights(newRights(token, a.operations))
 	}
 	a.grants.Store(&grants)
 	for hash, grant := range previous {
 		if grants[hash] == nil {
-			grant.rights.Store(nil)
+			grant.setRights(nil)
 		}
 	}
 }
@@ -95,41 +94,33 @@ func (a *Authorizer) FollowFile(ctx context.Context, path string, logger *slog.L
 	}
 }
 
-// FindGrant returns the grant of an Authorization header. It is nil, which permits everything, if a is nil or the header
-// is not a bearer token; Authorize has then admitted the call without one.
-func (a *Authorizer) FindGrant(authorization string) *Grant {
-	scheme, secret, _ := strings.Cut(authorization, " ")
-	if a == nil || !strings.EqualFold(scheme, "Bearer") {
-		return nil
-	}
-	if grant := (*a.grants.Load())[sha256.Sum256([]byte(strings.TrimSpace(secret)))]; grant != nil {
-		return grant
-	}
-	return &Grant{}
-}
-
-// FindCallGrant is FindGrant for the metadata of an incoming call.
-func (a *Authorizer) FindCallGrant(ctx context.Context) *Grant {
+// Authorize returns a gRPC status error unless the connection or the Authorization header satisfies required. It is the
+// only reader of that header. If a is nil, the cluster has no authentication.
+func (a *Authorizer) Authorize(required Scope, connection *tls.ConnectionState, authorization string) (Admission, error) {
 	if a == nil {
-		return nil
+		return Admission{grant: unlimitedGrant}, nil
 	}
-	return a.FindGrant(append(metadata.ValueFromIncomingContext(ctx, "authorization"), "")[0])
-}
-
-// Authorize returns a gRPC status error unless the connection or the Authorization header satisfies required.
-func (a *Authorizer) Authorize(required Scope, connection *tls.ConnectionState, authorization string) error {
-	if required == ScopeNone || connection != nil && len(connection.VerifiedChains) > 0 {
-		return nil
+	scheme, secret, _ := strings.Cut(authorization, " ")
+	hasToken := strings.EqualFold(scheme, "Bearer")
+	hasCertificate := connection != nil && len(connection.VerifiedChains) > 0
+	grant := (*a.grants.Load())[sha256.Sum256([]byte(strings.TrimSpace(secret)))]
+	switch {
+	case required == ScopeNone:
+		return Admission{}, nil
+	case hasCertificate && hasToken:
+		return Admission{grant: grant}, nil
+	case hasCertificate:
+		return Admission{grant: unlimitedGrant}, nil
+	case required == ScopeInternal:
+		return Admission{}, apierror.New(apierror.PermissionDenied, "this service is internal and requires a client certificate of the cluster")
+	case !hasToken:
+		return Admission{}, apierror.New(apierror.Unauthenticated, "the header \"authorization: Bearer <token>\" is required")
+	case grant == nil:
+		return Admission{}, errUnknownToken
 	}
-	if required == ScopeInternal {
-		return apierror.New(apierror.PermissionDenied, "this service is internal and requires a client certificate of the cluster")
+	current, err := grant.getRights(required)
+	if err != nil {
+		return Admission{}, err
 	}
-	grant := a.FindGrant(authorization)
-	if grant == nil {
-		return apierror.New(apierror.Unauthenticated, "the header \"authorization: Bearer <token>\" is required")
-	}
-	if _, err := grant.getRights(required); err != nil {
-		return err
-	}
-	return nil
+	return Admission{grant: grant, lifetime: current.lifetime}, nil
 }

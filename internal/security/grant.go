@@ -18,17 +18,24 @@ import (
 const rateCredit = time.Second
 
 // Grant is what one secret permits now. A long call keeps its Grant and checks each request, so a change of the token
-// file applies to it too. A nil Grant permits everything, and the zero value nothing. It is safe for concurrent use.
+// file applies to it too. The zero value permits nothing. It is safe for concurrent use.
 type Grant struct {
+	isUnlimited bool
 	// rights is nil once the token is revoked.
 	rights      atomic.Pointer[rights]
 	readMeter   rateMeter
 	appendMeter rateMeter
 }
 
+// unlimitedGrant is that of a node's or an operator's certificate, and of every caller without TLS.
+var unlimitedGrant = &Grant{isUnlimited: true}
+
 // rights is one version of a token, without its secret.
 type rights struct {
 	Token
+	// lifetime ends when a later version permits less, or the token is revoked.
+	lifetime     context.Context
+	endLifetime  context.CancelFunc
 	readCount    prometheus.Counter
 	eventCount   prometheus.Counter
 	deniedCount  prometheus.Counter
@@ -41,6 +48,36 @@ func newRights(token Token, operations *prometheus.CounterVec) *rights {
 		Token: token, readCount: operations.WithLabelValues(token.Name, "read"), eventCount: operations.WithLabelValues(token.Name, "event"),
 		deniedCount: operations.WithLabelValues(token.Name, "denied"), limitedCount: operations.WithLabelValues(token.Name, "rate_limited"),
 	}
+}
+
+// setRights ends the calls in progress unless next, which is nil for a revocation, permits all that they may do.
+func (g *Grant) setRights(next *rights) {
+	previous := g.rights.Load()
+	switch {
+	case next == nil:
+	case previous != nil && next.includes(previous.Token):
+		next.lifetime, next.endLifetime = previous.lifetime, previous.endLifetime
+		g.rights.Store(next)
+		return
+	default:
+		next.lifetime, next.endLifetime = context.WithCancel(context.Background())
+	}
+	g.rights.Store(next)
+	if previous != nil {
+		previous.endLifetime()
+	}
+}
+
+// includes reports whether r has every scope, stream pattern and feature group of other.
+func (r *rights) includes(other Token) bool {
+	includesLimit := func(limit, otherLimit []string) bool {
+		return len(limit) == 0 || len(otherLimit) > 0 && containsAll(limit, otherLimit)
+	}
+	return containsAll(r.Scopes, other.Scopes) && includesLimit(r.Streams, other.Streams) && includesLimit(r.FeatureGroups, other.FeatureGroups)
+}
+
+func containsAll[Element comparable](set, subset []Element) bool {
+	return !slices.ContainsFunc(subset, func(element Element) bool { return !slices.Contains(set, element) })
 }
 
 func (r *rights) deny(format string, arguments ...any) *apierror.Error {
@@ -59,11 +96,11 @@ func (g *Grant) getRights(required Scope) (*rights, *apierror.Error) {
 	return current, nil
 }
 
-// GetName returns the token's name, or "" if g is nil or revoked.
+// IsUnlimited reports whether the caller needs no token.
+func (g *Grant) IsUnlimited() bool { return g.isUnlimited }
+
+// GetName returns the token's name, or "" if g has no token.
 func (g *Grant) GetName() string {
-	if g == nil {
-		return ""
-	}
 	if current := g.rights.Load(); current != nil {
 		return current.Name
 	}
@@ -74,6 +111,8 @@ func (g *Grant) GetName() string {
 type rateMeter struct {
 	mutex     sync.Mutex
 	paidUntil time.Time
+	// countPerSecond is the rate at which paidUntil was computed.
+	countPerSecond uint32
 }
 
 // tryCharge admits count units and returns 0, or returns the time after which it would.
@@ -84,25 +123,29 @@ func (m *rateMeter) tryCharge(count int, countPerSecond uint32) time.Duration {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	now := time.Now()
+	if m.paidUntil.After(now) && countPerSecond > m.countPerSecond {
+		m.paidUntil = now.Add(time.Duration(float64(m.paidUntil.Sub(now)) * float64(m.countPerSecond) / float64(countPerSecond)))
+		m.countPerSecond = countPerSecond
+	}
 	if m.paidUntil.After(now) {
 		return m.paidUntil.Sub(now)
 	}
 	credit := min(now.Sub(m.paidUntil), rateCredit)
 	m.paidUntil = now.Add(time.Duration(count)*time.Second/time.Duration(countPerSecond) - credit)
+	m.countPerSecond = countPerSecond
 	return 0
 }
 
 // AdmitRead checks and counts one read. groups are the feature groups that it selects, which are all if it has none.
 func (g *Grant) AdmitRead(hasFeatures bool, groups []string) *apierror.Error {
-	if g == nil {
+	if g.isUnlimited {
 		return nil
 	}
 	current, err := g.getRights(ScopeRead)
 	if err != nil {
 		return err
 	}
-	isForbidden := func(group string) bool { return !slices.Contains(current.FeatureGroups, group) }
-	if hasFeatures && len(current.FeatureGroups) > 0 && (len(groups) == 0 || slices.ContainsFunc(groups, isForbidden)) {
+	if hasFeatures && len(current.FeatureGroups) > 0 && (len(groups) == 0 || !containsAll(current.FeatureGroups, groups)) {
 		return current.deny("features.groups is %q, but token %q must name some of %q", groups, current.Name, current.FeatureGroups)
 	}
 	if g.readMeter.tryCharge(1, current.ReadsPerSecond) > 0 {
@@ -117,6 +160,10 @@ func (g *Grant) AdmitRead(hasFeatures bool, groups []string) *apierror.Error {
 type Write struct {
 	// Stream is the name of the call's stream or backfill. It is empty for a one-off append.
 	Stream string
+	// LiveStream, unless empty, is a second stream, whose checkpoint the call reads.
+	LiveStream string
+	// Owner, unless empty, is the name of the token that began the call's backfill.
+	Owner string
 	// IsOutsideStreams is set for a call that changes no stream and no data.
 	IsOutsideStreams bool
 	// HasOnlyGroups reports whether the call touches no data other than those feature groups. It is nil if it touches none.
@@ -126,32 +173,49 @@ type Write struct {
 
 // AdmitWrite checks and counts a call, and delays it while the token is above its rate.
 func (g *Grant) AdmitWrite(ctx context.Context, write Write) error {
-	if g == nil {
+	if g.isUnlimited {
 		return nil
 	}
-	current, err := g.getRights(ScopeAppend)
-	if err != nil {
-		return err
-	}
-	matchesStream := func(pattern string) bool {
-		prefix, isPrefix := strings.CutSuffix(pattern, "*")
-		return write.Stream == pattern || isPrefix && write.Stream != "" && strings.HasPrefix(write.Stream, prefix)
-	}
-	if len(current.Streams) > 0 && !write.IsOutsideStreams && !slices.ContainsFunc(current.Streams, matchesStream) {
-		return current.deny("the stream or backfill is %q, but token %q may use only %q", write.Stream, current.Name, current.Streams)
-	}
-	if len(current.FeatureGroups) > 0 && write.HasOnlyGroups != nil && !write.HasOnlyGroups(current.FeatureGroups) {
-		return current.deny("the call concerns other data than the feature groups %q, to which token %q is limited", current.FeatureGroups, current.Name)
-	}
-	delay := g.appendMeter.tryCharge(write.EventCount, current.EventsPerSecond)
-	if delay > 0 {
-		current.limitedCount.Inc()
-	}
-	for ; delay > 0; delay = g.appendMeter.tryCharge(write.EventCount, current.EventsPerSecond) {
-		if err := wait.Sleep(ctx, delay); err != nil {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		current, refusal := g.getRights(ScopeAppend)
+		if refusal == nil {
+			refusal = current.checkWrite(write)
+		}
+		if refusal != nil {
+			return refusal
+		}
+		delay := g.appendMeter.tryCharge(write.EventCount, current.EventsPerSecond)
+		if delay == 0 {
+			current.eventCount.Add(float64(write.EventCount))
+			return nil
+		}
+		if isFirstAttempt {
+			current.limitedCount.Inc()
+		}
+		// The rate can change meanwhile.
+		if err := wait.Sleep(ctx, min(delay, TokenPollInterval)); err != nil {
 			return apierror.New(apierror.Overloaded, "token %q has exceeded its %d events_per_second at this node", current.Name, current.EventsPerSecond)
 		}
 	}
-	current.eventCount.Add(float64(write.EventCount))
+}
+
+func (r *rights) checkWrite(write Write) *apierror.Error {
+	switch {
+	case !write.IsOutsideStreams && !r.permitsStream(write.Stream):
+		return r.deny("the stream or backfill is %q, but token %q may use only %q", write.Stream, r.Name, r.Streams)
+	case write.LiveStream != "" && !r.permitsStream(write.LiveStream):
+		return r.deny("live_stream is %q, but token %q may use only %q", write.LiveStream, r.Name, r.Streams)
+	case write.Owner != "" && write.Owner != r.Name && len(r.Streams)+len(r.FeatureGroups) > 0:
+		return r.deny("token %q has begun the backfill, and token %q may use only its own", write.Owner, r.Name)
+	case len(r.FeatureGroups) > 0 && write.HasOnlyGroups != nil && !write.HasOnlyGroups(r.FeatureGroups):
+		return r.deny("the call concerns other data than the feature groups %q, to which token %q is limited", r.FeatureGroups, r.Name)
+	}
 	return nil
+}
+
+func (r *rights) permitsStream(stream string) bool {
+	return len(r.Streams) == 0 || slices.ContainsFunc(r.Streams, func(pattern string) bool {
+		prefix, isPrefix := strings.CutSuffix(pattern, "*")
+		return stream == pattern || isPrefix && stream != "" && strings.HasPrefix(stream, prefix)
+	})
 }

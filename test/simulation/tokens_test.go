@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -108,6 +109,36 @@ func TestTokenIsLimitedToItsStreamsAndGroups(t *testing.T) {
 	})
 }
 
+// K1315
+func TestLimitedTokenUsesOnlyItsOwnBackfills(t *testing.T) {
+	runTeamTest(t, "streams: [load-*], feature_groups: [state]", func(e teamTest) {
+		ctx := e.T.Context()
+		events := e.parseEvents(newGroupRows("own", 0).formatEvents()...)
+		foreign, err := e.Client.BeginBackfill(ctx, featureStore, "load-foreign")
+		require.NoError(e.T, err)
+		endForeign := &genpinv1.EndBackfillRequest{Store: featureStore, BeginGeneration: foreign.BeginGeneration}
+		chunk := &genpinv1.BackfillChunk{Store: featureStore, BeginGeneration: foreign.BeginGeneration, Sequence: 1, Events: events}
+		e.requireDenied(e.team.BeginBackfill(ctx, featureStore, "load-foreign"))
+		e.requireDenied(e.team.StageBackfillChunk(ctx, chunk))
+		e.requireDenied(e.team.EndBackfill(ctx, endForeign))
+		ended, err := e.Client.EndBackfill(ctx, endForeign)
+		require.NoError(e.T, err)
+		require.Zero(e.T, ended.StagedEventCount)
+
+		own, err := e.team.BeginBackfill(ctx, featureStore, "load-own")
+		require.NoError(e.T, err)
+		e.requireDenied(e.team.EndBackfill(ctx, endForeign))
+		chunk.BeginGeneration = own.BeginGeneration
+		chunk.LiveStream = "billing"
+		e.requireDenied(e.team.StageBackfillChunk(ctx, chunk))
+		chunk.LiveStream = ""
+		_, err = e.team.StageBackfillChunk(ctx, chunk)
+		require.NoError(e.T, err)
+		_, err = e.Client.EndBackfill(ctx, &genpinv1.EndBackfillRequest{Store: featureStore, BeginGeneration: own.BeginGeneration})
+		require.NoError(e.T, err, "a token without limits can end any backfill")
+	})
+}
+
 func TestChangeOfTheTokenFileAppliesToCallsInProgress(t *testing.T) {
 	runTeamTest(t, "", func(e teamTest) {
 		events := e.parseEvents(newGroupRows("own", 0).formatEvents()...)
@@ -136,6 +167,10 @@ func TestChangeOfTheTokenFileAppliesToCallsInProgress(t *testing.T) {
 		err = e.readGroups("state")
 		require.Equal(e.T, apierror.Unauthenticated, apierror.GetReason(err), err)
 		e.setState("the other tokens still work")
+
+		// K1402
+		e.setTeamEntry("")
+		require.NoError(e.T, e.readGroups("state"))
 	})
 }
 
@@ -164,5 +199,25 @@ func TestTokenIsLimitedToItsRates(t *testing.T) {
 			require.NoError(e.T, err)
 		}
 		require.InDelta(e.T, seconds, time.Since(startTime).Seconds(), 1.5)
+	})
+}
+
+// K1420
+func TestRaisedRateAppliesToAWaitingAppend(t *testing.T) {
+	runTeamTest(t, "events_per_second: 1", func(e teamTest) {
+		producer, err := e.team.OpenProducer(e.T.Context(), "churn")
+		require.NoError(e.T, err)
+		events := e.parseEvents(newGroupRows("own", 0).formatEvents()...)
+		_, err = producer.Append(e.T.Context(), slices.Repeat(events, 3600), nil)
+		require.NoError(e.T, err)
+		ctx, cancel := context.WithTimeout(e.T.Context(), 10*security.TokenPollInterval)
+		defer cancel()
+		appended := make(chan error, 1)
+		go func() {
+			_, err := producer.Append(ctx, events, nil)
+			appended <- err
+		}()
+		e.setTeamEntry("events_per_second: 1000000")
+		require.NoError(e.T, <-appended)
 	})
 }

@@ -2743,6 +2743,8 @@ type BeginBackfillRequest struct {
 	// The stores hold both versions until the cluster has deleted one with a backfill of its own, during which another
 	// backfill of the store gets BACKFILL_CONFLICT. Each replacement adds about 25 bytes to the schema for good.
 	ReplacedGroup string `protobuf:"bytes,4,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
+	// The node replaces this by the name of the caller's token.
+	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2801,6 +2803,13 @@ func (x *BeginBackfillRequest) GetRequireUniqueName() bool {
 func (x *BeginBackfillRequest) GetReplacedGroup() string {
 	if x != nil {
 		return x.ReplacedGroup
+	}
+	return ""
+}
+
+func (x *BeginBackfillRequest) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -3001,6 +3010,9 @@ type BackfillState struct {
 	HistoryId uint64 `protobuf:"varint,11,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// As in BeginBackfillRequest. Release 1f8b8a7 ignores that field, and leaves this one empty.
 	ReplacedGroup string `protobuf:"bytes,12,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
+	// The name of the token that began the backfill. A token with limits on streams or feature groups can use only its own.
+	// It is empty without a token, and before format version 5.
+	Owner         string `protobuf:"bytes,13,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3115,6 +3127,13 @@ func (x *BackfillState) GetHistoryId() uint64 {
 func (x *BackfillState) GetReplacedGroup() string {
 	if x != nil {
 		return x.ReplacedGroup
+	}
+	return ""
+}
+
+func (x *BackfillState) GetOwner() string {
+	if x != nil {
+		return x.Owner
 	}
 	return ""
 }
@@ -3329,12 +3348,13 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\x12?\n" +
 	"\x0emax_source_lag\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x0f \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12?\n" +
-	"\x1cis_source_checkpoint_omitted\x18\x10 \x01(\bR\x19isSourceCheckpointOmitted\"\xa9\x01\n" +
+	"\x1cis_source_checkpoint_omitted\x18\x10 \x01(\bR\x19isSourceCheckpointOmitted\"\xbf\x01\n" +
 	"\x14BeginBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\x13require_unique_name\x18\x03 \x01(\bR\x11requireUniqueName\x12%\n" +
-	"\x0ereplaced_group\x18\x04 \x01(\tR\rreplacedGroup\"\xbe\x02\n" +
+	"\x0ereplaced_group\x18\x04 \x01(\tR\rreplacedGroup\x12\x14\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xbe\x02\n" +
 	"\rBackfillChunk\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12)\n" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x1a\n" +
@@ -3351,7 +3371,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xe6\x03\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xfc\x03\n" +
 	"\rBackfillState\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -3366,7 +3386,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	" \x01(\tR\fsessionToken\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\v \x01(\x04R\thistoryId\x12%\n" +
-	"\x0ereplaced_group\x18\f \x01(\tR\rreplacedGroup*\x9f\x01\n" +
+	"\x0ereplaced_group\x18\f \x01(\tR\rreplacedGroup\x12\x14\n" +
+	"\x05owner\x18\r \x01(\tR\x05owner*\x9f\x01\n" +
 	"\rBackfillPhase\x12\x1e\n" +
 	"\x1aBACKFILL_PHASE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13BACKFILL_PHASE_OPEN\x10\x01\x12\x1b\n" +

@@ -76,10 +76,18 @@ func (r *request) resetRequest() {
 	}
 }
 
+// requestFields are all length-delimited.
+var requestFields = (&genpinv1.GetContextRequest{}).ProtoReflect().Descriptor().Fields()
+
 func (r *Read) decodeRequest() *apierror.Error {
 	fields := wire.Reader{Rest: r.encoded}
 	var err error
 	for err == nil && fields.Next() {
+		// Other decoders, such as that of the log of reads, refuse field 0, and a known field with another wire type.
+		if fields.Number == 0 || fields.Bytes == nil && requestFields.ByNumber(fields.Number) != nil {
+			fields.IsMalformed = true
+			break
+		}
 		switch fields.Number {
 		case fieldnumber.GetContextRequestFeatures:
 			r.hasFeatures = true

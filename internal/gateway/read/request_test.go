@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -50,4 +51,33 @@ func TestFiltersOnOnePropertyShareACollector(t *testing.T) {
 func TestRepeatedFilterValuesAreSearchedOnce(t *testing.T) {
 	r := decodeFilters(t, &genpinv1.LabelFilter{Name: "a", Values: slices.Repeat([]string{"x", "y"}, limits.MaxFilterValues/2)})
 	require.Equal(t, []string{"x", "y"}, r.documentQuery.Filters[0].Values)
+}
+
+// K1314: the log of reads and `genpin replay` use the generated decoder.
+func TestGeneratedDecoderAcceptsEveryAcceptedRequest(t *testing.T) {
+	factory := NewFactory(&cluster.Config{ClusterID: "test"}, fixedSchema{schema.NewIndex(&genpinv1.Schema{})})
+	valid, err := (&genpinv1.GetContextRequest{
+		Features:  &genpinv1.FeatureQuery{EntityId: "ann"},
+		Walk:      &genpinv1.WalkQuery{StartNodeId: "ann"},
+		Documents: &genpinv1.DocumentQuery{Vector: []float32{1}},
+	}).MarshalVT()
+	require.NoError(t, err)
+	random := rand.New(rand.NewPCG(1, 1))
+	acceptedCount := 0
+	for range 100_000 {
+		encoded := slices.Clone(valid)
+		for range 2 + random.IntN(4) {
+			encoded = append(encoded, byte(random.IntN(1<<random.IntN(9))))
+		}
+		if random.IntN(2) == 0 {
+			encoded[random.IntN(len(encoded))] = byte(random.Uint32())
+		}
+		r := factory.Decode(encoded, 0, 0)
+		if r.Err == nil {
+			acceptedCount++
+			require.NoError(t, (&genpinv1.GetContextRequest{}).UnmarshalVT(encoded), "%x", encoded)
+		}
+		r.Release()
+	}
+	require.Greater(t, acceptedCount, 100)
 }

@@ -40,7 +40,7 @@ func (s *Service) BeginBackfill(ctx context.Context, request *genpinv1.BeginBack
 			if err := s.config.Admission.CheckSets(); err != nil {
 				return err
 			}
-			err := draft.BeginBackfill(request.Store, request.Name, request.ReplacedGroup)
+			err := draft.BeginBackfill(request.Store, request.Name, request.ReplacedGroup, request.Owner)
 			s.config.Sequencer.UpdatePausedStores(draft)
 			return err
 		})

@@ -227,7 +227,7 @@ func (d *Draft) UpdatePausedStores(limiter *HistoryLimiter) {
 
 // BeginBackfill opens a backfill of store. If one with the same name is open, it records the resumption, which ends its idle time.
 // replacedGroup may be empty.
-func (d *Draft) BeginBackfill(store genpinv1.Store, name, replacedGroup string) error {
+func (d *Draft) BeginBackfill(store genpinv1.Store, name, replacedGroup, owner string) error {
 	if current := FindBackfill(d.Cut, store); IsOpen(current) {
 		if err := CheckCallerOwns(current); err != nil {
 			return err
@@ -250,9 +250,12 @@ func (d *Draft) BeginBackfill(store genpinv1.Store, name, replacedGroup string) 
 			return err
 		}
 	}
+	if d.Cut.FormatVersion < format.V5 {
+		owner = ""
+	}
 	d.setBackfill(&outboxpb.BackfillRecord{
 		Store: store, Name: name, BeginGeneration: d.Cut.Generation, Phase: genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN,
-		ReplacedGroup: replacedGroup,
+		ReplacedGroup: replacedGroup, Owner: owner,
 	})
 	d.changeControl(store)
 	return nil

@@ -73,7 +73,7 @@ func TestSuccessorMustContinueTheHistory(t *testing.T) {
 func TestBackfillChangesOnlyItsStoresControl(t *testing.T) {
 	const store = genpinv1.Store_STORE_GRAPH
 	begin := NewDraft(NewGenesis(9, 2, nil, true), &genpinv1.Schema{Version: 3}, nil)
-	require.NoError(t, begin.BeginBackfill(store, "edges", ""))
+	require.NoError(t, begin.BeginBackfill(store, "edges", "", ""))
 	require.Nil(t, GetControlChange(begin.Cut, genpinv1.Store_STORE_FEATURE))
 	require.True(t, proto.Equal(&genpinv1.StoreControl{FormatVersion: format.Current, Schema: begin.Schema, OpenGeneration: 1, BackfillGeneration: 2}, GetControlChange(begin.Cut, store)))
 

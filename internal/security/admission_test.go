@@ -1,0 +1,47 @@
+package security
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCallWithoutAdmissionMayDoNothing(t *testing.T) {
+	require.NotNil(t, GetGrant(t.Context()).AdmitRead(false, nil))
+	require.Error(t, GetGrant(t.Context()).AdmitWrite(t.Context(), Write{}))
+}
+
+func TestOnlyALostRightEndsACall(t *testing.T) {
+	original := Token{Name: "team", Secret: "secret", Scopes: []Scope{ScopeRead, ScopeAdmin}, Streams: []string{"a"}, FeatureGroups: []string{"a", "b"}}
+	for name, test := range map[string]struct {
+		change   func(*Token)
+		isEnding bool
+	}{
+		"unchanged":     {func(*Token) {}, false},
+		"lower rate":    {func(token *Token) { token.ReadsPerSecond = 1 }, false},
+		"added stream":  {func(token *Token) { token.Streams = []string{"b", "a"} }, false},
+		"lifted limit":  {func(token *Token) { token.FeatureGroups = nil }, false},
+		"removed scope": {func(token *Token) { token.Scopes = []Scope{ScopeRead} }, true},
+		"removed group": {func(token *Token) { token.FeatureGroups = []string{"a"} }, true},
+		"other stream":  {func(token *Token) { token.Streams = []string{"b"} }, true},
+		"other secret":  {func(token *Token) { token.Secret = "other" }, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			authorizer := NewAuthorizer([]Token{original}, prometheus.NewRegistry())
+			admission, err := authorizer.Authorize(ScopeAdmin, nil, "Bearer secret")
+			require.NoError(t, err)
+			disconnected, disconnect := context.WithCancel(t.Context())
+			defer disconnect()
+			ctx := admission.BindCall(t.Context(), disconnect)
+			changed := original
+			test.change(&changed)
+			authorizer.setTokens([]Token{changed})
+			synctest.Wait()
+			require.Equal(t, test.isEnding, ctx.Err() != nil, name)
+			require.Equal(t, test.isEnding, disconnected.Err() != nil, name)
+		})
+	}
+}
