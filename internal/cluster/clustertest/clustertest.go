@@ -23,6 +23,7 @@ import (
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/test/simulation/bubble"
 )
 
 var buildBinaryOnce = func() (string, error) { return "", errors.New("TestMain does not call clustertest.Main") }
@@ -30,6 +31,11 @@ var buildBinaryOnce = func() (string, error) { return "", errors.New("TestMain d
 // Main runs the tests of a package once few enough other packages run clusters. It exits with status 1 if a process
 // that they started reported a data race.
 func Main(m *testing.M) {
+	// The parent of a simulated test holds a permit while it waits for this process.
+	if bubble.IsChildProcess() {
+		m.Run()
+		return
+	}
 	if err := runTests(m); err != nil {
 		log.Fatal(err)
 	}

@@ -34,6 +34,9 @@ const (
 	progressInterval = 10 * time.Millisecond
 )
 
+// IsChildProcess reports whether RunChild has started this process.
+func IsChildProcess() bool { return os.Getenv(childVariable) != "" }
+
 // IsChild reports whether RunChild has started this process for t.
 func IsChild(t *testing.T) bool { return os.Getenv(childVariable) == t.Name() }
 
