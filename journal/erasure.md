@@ -36,9 +36,25 @@ as the hold, where a host now scans once for all in a batch. A producer with one
 Two counterexamples:
 
 - **A backfill brings the entity back.** The backfill rule protects only rows that have a tombstone, and an erasure has none for a row that is not there yet. The outbox's own backfill of reverse
-  edges would have done that too. A tombstone for the whole key cannot be read through `Lookup`, and a split would drop it. So digests of the erased ids are in the shard's control, which every checkpoint carries.
+  edges would have done that too. A tombstone for the whole key cannot be read through `Lookup`, and a split would drop it. So digests of the erased ids were put in the shard's control, which every checkpoint carries. That had no [bound](#bounds).
 - **An edge and its erasure in one generation** left the reverse edge, because the feed appends reverse mutations after all others. The audit's model found that, but only in the one scenario with reverse hops, which
   I had not run before landing. Repeating the erasure among the reverse mutations does not work: an entry has no order across shards. The feed now reverses such a put as a delete.
+
+## Bounds
+
+The list of digests in the control grew with each erasure, and was copied into commits and checkpoint headers until the hosts exited (K1374, K1375).
+
+| Option | Verdict |
+|---|---|
+| The outbox limits the erasures of one backfill | It refuses an erasure whose right answer is known, and a backfill can be open for days |
+| Keep the erasure as a tombstone | Engines keep those during a backfill and collect them afterwards, for free. But `Lookup` cannot show one, so a restarted host would scan its whole shard, after a single erasure |
+| **A row for each digest, under one key** | Chosen. Every backend can store and look it up. Splits give the key to both halves, and listings leave it out |
+| The same, deleted gradually after the backfill | No pause at its end. But replicas would differ, and an idle store has no generations to do it in |
+
+The pause at the end of a backfill was 0.4 s for 250,000 exclusions in a shard, and 5.2 s for 2.25 million.
+
+One entity's deletes can exceed any record (K1376). Spreading them over generations would show a part of the erasure, and `Backend.Commit` is atomic for every adapter.
+So the batch stays whole in memory, and only the log and the SQL statements divide it.
 
 ## Removing values from files
 

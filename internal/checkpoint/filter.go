@@ -17,6 +17,9 @@ func GetRelative(shard *genpinv1.ShardIdentity, id cluster.ShardID) *genpinv1.Sh
 
 // IsCommonRow reports whether a split gives a row or a mutation of store to both halves, whatever its key hashes to.
 func IsCommonRow(store genpinv1.Store, key, subkey []byte) bool {
+	if storewire.IsExclusionKey(key) {
+		return true
+	}
 	switch store {
 	case genpinv1.Store_STORE_DOCUMENT:
 		return storewire.IsIndexKey(key)

@@ -27,11 +27,21 @@ const (
 	// chunkBytes keeps one step of a checkpoint below a millisecond.
 	chunkBytes    = 256 << 10
 	maxFrameBytes = 40 << 20
+	// maxHeaderBytes leaves room for StoreControl.erased_key_digests, which only format version 4 has.
+	maxHeaderBytes = 1 << 30
 	// maxPause bounds the pause after a step that was slow because it blocked.
 	maxPause = 10 * time.Millisecond
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// getFrameLimit returns the largest payload of the frame at frameIndex.
+func getFrameLimit(frameIndex int) int {
+	if frameIndex == 0 {
+		return maxHeaderBytes
+	}
+	return maxFrameBytes
+}
 
 func computeChecksum(previous uint32, frame []byte) uint32 {
 	return crc32.Update(crc32.Update(previous, castagnoli, frame[:4]), castagnoli, frame[frameHeaderBytes:])
@@ -65,7 +75,12 @@ func Write(ctx context.Context, output io.Writer, shard *genpinv1.ShardIdentity,
 		return err
 	}
 	var checksum uint32
+	frameCount := 0
 	writeFrame := func(frame []byte) error {
+		if length, limit := len(frame)-frameHeaderBytes, getFrameLimit(frameCount); length > limit {
+			return fmt.Errorf("checkpoint frame %d has %d bytes, the limit is %d", frameCount, length, limit)
+		}
+		frameCount++
 		binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderBytes))
 		checksum = computeChecksum(checksum, frame)
 		binary.LittleEndian.PutUint32(frame[4:], checksum)
@@ -175,13 +190,17 @@ func (r *Reader) readFrame() ([]byte, error) {
 	if err := r.readFull(r.frame[:frameHeaderBytes]); err != nil {
 		return nil, err
 	}
-	length := binary.LittleEndian.Uint32(r.frame)
-	if length > maxFrameBytes {
-		return nil, r.newCorruptionError("the length is %d, the limit is %d", length, maxFrameBytes)
+	length := int(binary.LittleEndian.Uint32(r.frame))
+	if limit := getFrameLimit(r.frameCount); length > limit {
+		return nil, r.newCorruptionError("the length is %d, the limit is %d", length, limit)
 	}
-	r.frame = slices.Grow(r.frame[:frameHeaderBytes], int(length))[:frameHeaderBytes+length]
-	if err := r.readFull(r.frame[frameHeaderBytes:]); err != nil {
-		return nil, err
+	// The length may be damaged, so the buffer grows with the input.
+	for r.frame = r.frame[:frameHeaderBytes]; length > 0; length -= maxFrameBytes {
+		start, count := len(r.frame), min(length, maxFrameBytes)
+		r.frame = slices.Grow(r.frame, count)[:start+count]
+		if err := r.readFull(r.frame[start:]); err != nil {
+			return nil, err
+		}
 	}
 	checksum := computeChecksum(r.checksum, r.frame)
 	if checksum != binary.LittleEndian.Uint32(r.frame[4:]) {

@@ -82,6 +82,30 @@ func TestDamageIsDetectedBeforeUse(t *testing.T) {
 	}
 }
 
+// stateSnapshot is a fixedSnapshot of another state.
+type stateSnapshot struct {
+	fixedSnapshot
+	state *genpinv1.ReplicaState
+}
+
+func (s *stateSnapshot) GetState() *genpinv1.ReplicaState { return s.state }
+
+// Release d64f3d93 wrote such a header after 2.25 million erasures during one backfill.
+func TestHeaderAboveChunkLimitIsReadable(t *testing.T) {
+	control := &genpinv1.StoreControl{ErasedKeyDigests: [][]byte{bytes.Repeat([]byte("digest-"), maxFrameBytes/6)}}
+	var output bytes.Buffer
+	source := &stateSnapshot{fixedSnapshot{testChunks}, &genpinv1.ReplicaState{Control: control}}
+	require.NoError(t, Write(t.Context(), &output, testShard, source, nil))
+	reader, err := NewReader(&output, testShard)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(control.ErasedKeyDigests[0], reader.State.Control.ErasedKeyDigests[0]))
+}
+
+func TestWriterRefusesChunkThatReaderWouldRefuse(t *testing.T) {
+	err := Write(t.Context(), io.Discard, testShard, &fixedSnapshot{[]string{strings.Repeat("x", maxFrameBytes+1)}}, nil)
+	require.ErrorContains(t, err, "checkpoint frame 1 has 41943041 bytes")
+}
+
 func TestOtherShardIsRefused(t *testing.T) {
 	other := &genpinv1.ShardIdentity{ClusterId: "test", Store: genpinv1.Store_STORE_GRAPH, Shard: 1, ShardCount: 3}
 	_, err := decodeCheckpoint(encodeCheckpoint(t, testChunks), other)

@@ -11,8 +11,10 @@
 // A graph shard has no index by target, so it finds the rows by a scan, and applies nothing meanwhile. The call Erase
 // therefore has the hosts scan first, in the background, and appends the event once they have the rows (Watchlist).
 //
-// A backfill may have read its source before the erasure, and write the entity's rows afterwards. While one is open, a
-// shard's state therefore has a digest of each erased key, and Expand turns those writes into deletes.
+// A backfill may have read its source before the erasure, and write the entity's rows afterwards. While one is open, Expand
+// therefore stores an exclusion for each erased key: a row with its digest, under a key that no item has. It leaves out the
+// backfill's puts of an excluded key's rows, and deletes the exclusions in the generation that ends the backfill. Before
+// format.V5 the digests are a list in the shard's control. The generation that raises the format turns them into rows.
 //
 // # Rounds
 //

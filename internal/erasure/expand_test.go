@@ -12,6 +12,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/erasure"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/storekit"
@@ -44,9 +45,21 @@ func (b *engineBackend) OpenSnapshot(context.Context) (storekit.Snapshot, error)
 	return engineSnapshot{exporter: exporter}, err
 }
 
-// Lookup returns one row at a time.
+// Lookup answers only two lookups of a call, like a backend whose response is full.
 func (b *engineBackend) Lookup(_ context.Context, lookups []storekit.Lookup, results *storekit.Results) error {
-	if lookup := lookups[0]; lookup.ScanLimit == 0 {
+	for index, lookup := range lookups {
+		if index >= 2 {
+			results.FailResult(&genpinv1.Error{})
+		} else if err := b.readRow(lookup, results); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readRow returns one row at a time.
+func (b *engineBackend) readRow(lookup storekit.Lookup, results *storekit.Results) error {
+	if lookup.ScanLimit == 0 {
 		value, generation, err := b.engine.Get(lookup.Key, lookup.Subkeys[0], lookup.Generation, nil)
 		if generation != 0 {
 			results.AddRow(lookup.Subkeys[0], value, generation)
@@ -55,8 +68,8 @@ func (b *engineBackend) Lookup(_ context.Context, lookups []storekit.Lookup, res
 		return err
 	}
 	var rows mvcc.Rows
-	options := mvcc.ScanOptions{After: lookups[0].ScanAfter, HasAfter: true, Limit: 1}
-	hasMore, err := b.engine.Scan(lookups[0].Key, lookups[0].Generation, options, &rows)
+	options := mvcc.ScanOptions{After: lookup.ScanAfter, HasAfter: true, Limit: 1}
+	hasMore, err := b.engine.Scan(lookup.Key, lookup.Generation, options, &rows)
 	for index := range rows.Len() {
 		results.AddRow(rows.At(index).Subkey, rows.At(index).Value, rows.At(index).Generation)
 	}
@@ -83,6 +96,31 @@ func (b *engineBackend) commitBatch(t *testing.T, batch *genpinv1.CommitBatch) {
 	}
 	b.state = storekit.AdvanceState(b.state, batch)
 	b.watchlist.ObserveBatch(batch)
+}
+
+// expandAndCommit calls Expand only if a host would.
+func (b *engineBackend) expandAndCommit(t *testing.T, store genpinv1.Store, batch *genpinv1.CommitBatch) {
+	needsExpansion := erasure.DependsOnExclusions(b.state.Control, batch)
+	for _, slice := range batch.Slices {
+		require.NoError(t, storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
+			needsExpansion = needsExpansion || storewire.IsErasure(mutation.Subkey)
+			return nil
+		}))
+	}
+	if needsExpansion {
+		require.NoError(t, erasure.Expand(t.Context(), store, b, &b.watchlist, b.state.Control, batch))
+	}
+	b.commitBatch(t, batch)
+}
+
+func (b *engineBackend) requireNoEndedExclusions(t *testing.T) {
+	var rows mvcc.Rows
+	for generation := range b.state.Generation {
+		_, err := b.engine.Scan(storewire.GetExclusionKey(generation), b.state.Generation, mvcc.ScanOptions{}, &rows)
+		if err != nil || rows.Len() > 0 && generation != b.state.Control.BackfillGeneration {
+			t.Fatalf("the backfill of generation %d has ended and has %d exclusions; error: %v", generation, rows.Len(), err)
+		}
+	}
 }
 
 func (b *engineBackend) prepareErasure(t *testing.T, keys ...string) {
@@ -116,6 +154,9 @@ type shardModel struct {
 	erasedGenerations  map[string]uint64
 	backfillGeneration uint64
 	erasedRowCount     int
+	formatVersion      uint32
+	// raiseGeneration is the last one of format.V4.
+	raiseGeneration uint64
 }
 
 // drawRow uses the same ids as the values of unique keys, which must not be erased for that.
@@ -164,8 +205,12 @@ func (m *shardModel) drawMutation(generation uint64, isBackfill bool) *genpinv1.
 		return mutation
 	}
 	erasedGeneration := max(m.erasedGenerations[value.owners[0]], m.erasedGenerations[value.owners[1]])
+	isErased := isBackfill && erasedGeneration > m.backfillGeneration && !mutation.Delete
+	if isErased && m.formatVersion >= format.V5 {
+		return mutation
+	}
 	m.rows[row] = value
-	if isErased := isBackfill && erasedGeneration > m.backfillGeneration; isErased || mutation.Delete {
+	if isErased || mutation.Delete {
 		delete(m.rows, row)
 	}
 	return mutation
@@ -193,7 +238,15 @@ func (m *shardModel) drawSlice(generation uint64) *genpinv1.GenerationSlice {
 		}
 		fallthrough
 	case 1:
-		slice.Control = &genpinv1.StoreControl{BackfillGeneration: m.backfillGeneration}
+		slice.Control = &genpinv1.StoreControl{}
+	}
+	if generation == m.raiseGeneration {
+		m.formatVersion = format.V5
+		slice.Control = &genpinv1.StoreControl{}
+	}
+	if slice.Control != nil {
+		slice.Control.BackfillGeneration = m.backfillGeneration
+		slice.Control.FormatVersion = m.formatVersion
 	}
 	return slice
 }
@@ -216,11 +269,13 @@ func (b *engineBackend) requireRows(t *testing.T, generation uint64, expected ma
 
 // Replicas divide the log into different batches, so every generation must equal the model whatever the division.
 func TestExpandedBatchesMatchTheModel(t *testing.T) {
-	for seed := range uint64(80) {
+	for seed := range uint64(160) {
 		m := &shardModel{
 			random: rand.New(rand.NewPCG(seed, 0)), store: genpinv1.Store_STORE_GRAPH,
 			rows: map[modelRow]modelValue{}, liveGenerations: map[modelRow]uint64{}, erasedGenerations: map[string]uint64{},
 		}
+		m.formatVersion = format.V4
+		m.raiseGeneration = 1 + m.random.Uint64N(200)
 		if seed%4 == 0 {
 			m.store = genpinv1.Store_STORE_FEATURE
 		}
@@ -239,15 +294,15 @@ func TestExpandedBatchesMatchTheModel(t *testing.T) {
 				}
 				backend.prepareErasure(t, "id0", "id1", "id2", fmt.Sprint("id", m.random.IntN(4)))
 			}
-			require.NoError(t, erasure.Expand(t.Context(), m.store, backend, &backend.watchlist, backend.state.Control, batch))
-			backend.commitBatch(t, batch)
+			backend.expandAndCommit(t, m.store, batch)
 			for generation, rows := range expected {
 				backend.requireRows(t, generation, rows)
 			}
-			if m.backfillGeneration == 0 {
+			if m.backfillGeneration == 0 || m.formatVersion >= format.V5 {
 				require.Empty(t, backend.state.Control.GetErasedKeyDigests())
 			}
 		}
+		backend.requireNoEndedExclusions(t)
 		require.NotZero(t, m.erasedRowCount)
 		require.NoError(t, backend.engine.Close())
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
 	"github.com/bilmora/genpin/internal/schema"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -144,7 +145,7 @@ func (s *shardScanner) readCheckpoint(ctx context.Context, replica *genpinv1.Rep
 }
 
 // addVersion visits a row if its first version in the checkpoint, which is its newest, is a put. Versions after
-// exactGeneration do not count.
+// exactGeneration do not count, nor do the exclusions of a backfill.
 func (s *shardScanner) addVersion(version storekit.Version) error {
 	isLater := s.exactGeneration != 0 && version.Generation > s.exactGeneration
 	if isLater || bytes.Equal(version.Key, s.key) && bytes.Equal(version.Subkey, s.subkey) {
@@ -152,7 +153,7 @@ func (s *shardScanner) addVersion(version storekit.Version) error {
 	}
 	s.key = append(s.key[:0], version.Key...)
 	s.subkey = append(s.subkey[:0], version.Subkey...)
-	if version.Delete {
+	if version.Delete || storewire.IsExclusionKey(version.Key) {
 		return nil
 	}
 	return s.visit(version)

@@ -482,7 +482,7 @@ const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12\x14\n" +
 	"\x05floor\x18\x03 \x01(\x04R\x05floor\x121\n" +
-	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrolJ\x04\b\x05\x10\x06\"\xfb\x01\n" +
+	"\acontrol\x18\x04 \x01(\v2\x17.genpin.v1.StoreControlR\acontrolJ\x04\b\x05\x10\x06\"\x81\x02\n" +
 	"\vCommitBatch\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12)\n" +
@@ -491,7 +491,7 @@ const file_genpin_v1_checkpoint_proto_rawDesc = "" +
 	"\x05floor\x18\x04 \x01(\x04R\x05floor\x122\n" +
 	"\x06slices\x18\x05 \x03(\v2\x1a.genpin.v1.GenerationSliceR\x06slices\x12\x19\n" +
 	"\x05shard\x18\x06 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shardJ\x04\b\a\x10\b2f\n" +
+	"\x06_shardJ\x04\b\a\x10\bJ\x04\b\r\x10\x102f\n" +
 	"\x11CheckpointService\x12Q\n" +
 	"\x0fFetchCheckpoint\x12!.genpin.v1.FetchCheckpointRequest\x1a\x19.genpin.v1.CheckpointData0\x01B2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 

@@ -29,7 +29,7 @@ const (
 // ErasureService is an optional service of a graph host.
 type ErasureServiceClient interface {
 	// PrepareErasure starts to find the rows that lead to entities, so that their erasure need not hold up the log for that.
-	// It changes no answer. The host forgets the entities a minute after the last call that names them.
+	// It changes no answer. The host forgets the entities one to two minutes after the last call that names them.
 	PrepareErasure(ctx context.Context, in *PrepareErasureRequest, opts ...grpc.CallOption) (*PrepareErasureResponse, error)
 }
 
@@ -58,7 +58,7 @@ func (c *erasureServiceClient) PrepareErasure(ctx context.Context, in *PrepareEr
 // ErasureService is an optional service of a graph host.
 type ErasureServiceServer interface {
 	// PrepareErasure starts to find the rows that lead to entities, so that their erasure need not hold up the log for that.
-	// It changes no answer. The host forgets the entities a minute after the last call that names them.
+	// It changes no answer. The host forgets the entities one to two minutes after the last call that names them.
 	PrepareErasure(context.Context, *PrepareErasureRequest) (*PrepareErasureResponse, error)
 	mustEmbedUnimplementedErasureServiceServer()
 }

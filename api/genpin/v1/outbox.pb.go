@@ -380,7 +380,9 @@ func (x *MutationList) GetMutations() []*Mutation {
 //
 // A delete with the subkey 0xfe is an erasure. It deletes every row of its key, except the unique keys. Every shard of the
 // graph store gets it, and also deletes the edges, reverse edges and unique keys that lead to the key. An open backfill's later
-// writes of those rows are skipped.
+// writes of those rows are skipped. From format version 5 on, a replica remembers that in a row, which a checkpoint has
+// and which is no item. Its key is 0xff, 0xfe and the decimal backfill_generation, its subkey is "d" and 16 bytes of the
+// SHA-256 digest of the erased key, and its value is empty. The generation that ends the backfill deletes those rows.
 //
 // The value of an item that is marked as invalid begins with three bytes 0xff.
 type Mutation struct {
@@ -464,7 +466,7 @@ type StoreControl struct {
 	Lineage []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// ErasureSchedule.round_generation. See ReplicaReport.erased_generation.
 	ErasureGeneration uint64 `protobuf:"varint,50,opt,name=erasure_generation,json=erasureGeneration,proto3" json:"erasure_generation,omitempty"`
-	// Only in a ReplicaState: 16 bytes of the SHA-256 digest of each key that was erased since backfill_generation.
+	// Only in a ReplicaState of format version 4: 16 bytes of the SHA-256 digest of each key that was erased since backfill_generation.
 	ErasedKeyDigests [][]byte `protobuf:"bytes,51,rep,name=erased_key_digests,json=erasedKeyDigests,proto3" json:"erased_key_digests,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache

@@ -16,22 +16,23 @@ import (
 const processorsPerScan = 2
 
 // expandErasures replaces the erasures in batches, which is indexed like f.members, by deletes. A member for which that
-// fails is loaded again, and the result is errRegroup.
-func (f *follower) expandErasures(ctx context.Context, batches []shardBatch) error {
+// fails is loaded again, and the error is errRegroup. addedBytes is the growth of the batches.
+func (f *follower) expandErasures(ctx context.Context, batches []shardBatch) (addedBytes int, err error) {
 	var expansions *errgroup.Group
+	var expanded []shardBatch
 	for index, m := range f.members {
 		batch := batches[index]
-		control := m.GetView().Control
-		hasErasedKeys := len(control.GetErasedKeyDigests()) > 0 && len(batch.Slices) > 0
-		if !batch.hasErasure && !hasErasedKeys {
+		if !batch.hasErasure && !erasure.DependsOnExclusions(m.GetView().Control, batch.CommitBatch) {
 			continue
 		}
 		if expansions == nil {
 			expansions = &errgroup.Group{}
 			expansions.SetLimit(max(runtime.GOMAXPROCS(0)/processorsPerScan, 1))
 		}
+		expanded = append(expanded, batch)
+		addedBytes -= batch.SizeVT()
 		expansions.Go(func() error {
-			if err := erasure.Expand(ctx, f.host.store, m.Backend, m.GetWatchlist(), control, batch.CommitBatch); err != nil {
+			if err := m.ExpandErasures(ctx, batch.CommitBatch); err != nil {
 				m.err = fmt.Errorf("%w: %w", storekit.ErrUnavailable, err)
 				return errRegroup
 			}
@@ -39,9 +40,13 @@ func (f *follower) expandErasures(ctx context.Context, batches []shardBatch) err
 		})
 	}
 	if expansions == nil {
-		return nil
+		return 0, nil
 	}
-	return expansions.Wait()
+	err = expansions.Wait()
+	for _, batch := range expanded {
+		addedBytes += batch.SizeVT()
+	}
+	return max(addedBytes, 0), err
 }
 
 // erasureService implements ErasureService.

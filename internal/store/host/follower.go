@@ -376,10 +376,11 @@ func (f *follower) fillBatches(ctx context.Context) (*filledBatches, error) {
 	for _, subscriber := range f.subscribers {
 		wait.Notify(subscriber.drained)
 	}
-	if err := f.expandErasures(ctx, batches); err != nil {
+	addedBytes, err := f.expandErasures(ctx, batches)
+	if err != nil {
 		return nil, err
 	}
-	return &filledBatches{batches: batches, byteCount: byteCount, hasMore: hasMore}, nil
+	return &filledBatches{batches: batches, byteCount: byteCount + addedBytes, hasMore: hasMore}, nil
 }
 
 // commitBatches commits and reports the members' uncommitted batches. It leaves those that a full disk refuses.

@@ -77,8 +77,8 @@ func (b *Backend) Commit(_ context.Context, batch *genpinv1.CommitBatch) error {
 	return results[0]
 }
 
-// beginCommit labels batch with the shard and returns its log record, which is valid until finishCommit.
-func (b *Backend) beginCommit(batch *genpinv1.CommitBatch) []byte {
+// beginCommit labels batch with the shard and encodes it to b.record, which is valid until finishCommit.
+func (b *Backend) beginCommit(batch *genpinv1.CommitBatch) {
 	batch.Shard = &b.number
 	size := batch.SizeVT()
 	b.record = slices.Grow(b.record[:0], size)[:size]
@@ -86,7 +86,6 @@ func (b *Backend) beginCommit(batch *genpinv1.CommitBatch) []byte {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.commitStart = b.disk.log.getEnd()
-	return b.record
 }
 
 // isOpenedBy reports whether batch ends the initial load, and so holds the first generation that can be published.

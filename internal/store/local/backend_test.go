@@ -59,7 +59,9 @@ func loadRecords(t testing.TB, records ...[]byte) (*Backend, *genpinv1.ReplicaSt
 	b := newBackend(t, vfs.NewMem(), "/replica")
 	_, err := b.Load(t.Context())
 	require.NoError(t, err)
-	require.NoError(t, b.disk.log.writeRecords(records))
+	for _, record := range records {
+		require.NoError(t, b.disk.log.writeRecords([]logRecord{{data: record}}))
+	}
 	state, err := b.Load(t.Context())
 	return b, state, err
 }

@@ -168,13 +168,14 @@ func (d *Disk) listBackends() []*Backend {
 // backends. After a result for which storekit.IsDiskFull holds, that batch must be committed again. At most maxGoroutineCount
 // goroutines apply batches while the log is written.
 func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxGoroutineCount int, results []error) {
-	records := make([][]byte, len(backends))
+	records := make([]logRecord, 0, len(backends))
 	totalBytes := 0
 	var writeErr error
 	for index, b := range backends {
 		writeErr = cmp.Or(writeErr, d.admitOlderData(batches[index].AfterGeneration))
-		records[index] = b.beginCommit(batches[index])
-		totalBytes += len(records[index])
+		b.beginCommit(batches[index])
+		records = appendRecords(records, b.record, b.number, b.state.Control.GetFormatVersion())
+		totalBytes += len(b.record)
 	}
 	minAssignedBytes := concurrentApplyBytes
 	hasGoroutineForEach := maxGoroutineCount >= len(backends)
@@ -190,10 +191,10 @@ func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxG
 	var applying sync.WaitGroup
 	unassignedStart := 0
 	unassignedBytes := 0
-	for index, record := range records {
-		unassignedBytes += len(record)
+	for index, b := range backends {
+		unassignedBytes += len(b.record)
 		// The reads of a disk engine overlap with those of the other shards, and with the log's write.
-		mayRead := backends[index].data.diskEngine != nil && len(batches[index].Slices) > 0
+		mayRead := b.data.diskEngine != nil && len(batches[index].Slices) > 0
 		if unassignedBytes >= minAssignedBytes || (mayRead && hasGoroutineForEach) {
 			start := unassignedStart
 			applying.Go(func() { applyRange(start, index+1) })

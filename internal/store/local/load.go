@@ -172,8 +172,13 @@ func (d *Disk) getRecordShard(record []byte) (shard uint32, isKnown bool) {
 }
 
 func (l *loadResult) applyRecords(ctx context.Context) {
+	var assembler batchAssembler
 	for record := range l.records {
+		isComplete := false
 		if l.err == nil {
+			record, isComplete, l.err = assembler.addRecord(record)
+		}
+		if isComplete {
 			l.err = l.backend.replayRecord(record)
 		}
 		engine := l.backend.data.diskEngine

@@ -28,6 +28,9 @@ type logMark struct {
 	byteCount int64
 }
 
+// logRecord is the concatenation of prefix, which is usually empty, and data.
+type logRecord struct{ prefix, data []byte }
+
 // commitLog is a wal.Log that reopens itself after a failed write. Its methods are safe for concurrent use.
 type commitLog struct {
 	fs           vfs.FS
@@ -112,7 +115,7 @@ func (l *commitLog) scan(visit func(start logMark, record []byte) error) error {
 }
 
 // writeRecords appends records and makes them durable. After an error, any prefix of them may be in the log.
-func (l *commitLog) writeRecords(records [][]byte) error {
+func (l *commitLog) writeRecords(records []logRecord) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
 	end := l.getEnd()
@@ -122,11 +125,11 @@ func (l *commitLog) writeRecords(records [][]byte) error {
 		}
 	}
 	for _, record := range records {
-		if _, err := l.log.Append(record); err != nil {
+		if _, err := l.log.Append(record.prefix, record.data); err != nil {
 			l.closeLocked()
 			return err
 		}
-		end.byteCount += int64(len(record))
+		end.byteCount += int64(len(record.prefix) + len(record.data))
 	}
 	if err := l.log.Sync(); err != nil {
 		l.closeLocked()

@@ -79,21 +79,30 @@ func (b *Backend) Commit(ctx context.Context, batch *genpinv1.CommitBatch) error
 		control = avoidNull(control)
 	}
 	err = b.runTransaction(ctx, func(tx pgx.Tx) error {
-		reads := &pgx.Batch{}
-		b.queueStateCheck(reads)
-		reads.Queue(b.qualify(selectNewest), plan.keys, plan.subkeys, []byte(storekit.MarkPrefix)).Query(plan.readNewestVersions)
-		if err := tx.SendBatch(ctx, reads).Close(); err != nil {
+		statements := &pipeline{tx: tx}
+		b.queueStateCheck(&statements.batch)
+		statements.queueRanges(ctx, func(start, end int) {
+			statements.batch.Queue(b.qualify(selectNewest), plan.keys[start:end], plan.subkeys[start:end], []byte(storekit.MarkPrefix)).
+				Query(func(rows pgx.Rows) error { return plan.readNewestVersions(rows, start) })
+		}, plan.keys, plan.subkeys)
+		if err := statements.sendStatements(ctx); err != nil {
 			return err
 		}
 		if err := plan.applyBatch(batch, b.state.Control.GetBackfillGeneration()); err != nil {
 			return err
 		}
-		writes, v, g := &pgx.Batch{}, &plan.versions, &plan.garbage
-		writes.Queue(b.qualify(insertVersions), v.keys, v.subkeys, v.generations, v.backfillFlags, v.values)
-		writes.Queue(b.qualify(insertGarbage), g.supersededAt, g.keys, g.subkeys, g.generations, g.byteCounts)
-		writes.Queue(b.qualify(updateState), int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.supersededBytes,
+		v, g := &plan.versions, &plan.garbage
+		statements.queueRanges(ctx, func(start, end int) {
+			statements.batch.Queue(b.qualify(insertVersions),
+				v.keys[start:end], v.subkeys[start:end], v.generations[start:end], v.backfillFlags[start:end], v.values[start:end])
+		}, v.keys, v.subkeys, v.values)
+		statements.queueRanges(ctx, func(start, end int) {
+			statements.batch.Queue(b.qualify(insertGarbage),
+				g.supersededAt[start:end], g.keys[start:end], g.subkeys[start:end], g.generations[start:end], g.byteCounts[start:end])
+		}, g.keys, g.subkeys)
+		statements.batch.Queue(b.qualify(updateState), int64(next.HistoryId), next.Generation, next.Floor, control, plan.liveBytes, plan.supersededBytes,
 			b.state.Generation, plan.invalidCount)
-		return tx.SendBatch(ctx, writes).Close()
+		return statements.sendStatements(ctx)
 	})
 	if err != nil {
 		return b.classifyError(err)

@@ -58,11 +58,13 @@ func newWritePlan(batch *genpinv1.CommitBatch) (*writePlan, error) {
 	return p, nil
 }
 
-func (p *writePlan) readNewestVersions(rows pgx.Rows) error {
+// readNewestVersions takes the result for the rows from startIndex on.
+func (p *writePlan) readNewestVersions(rows pgx.Rows, startIndex int) error {
 	var index int
 	var version newestVersion
 	var valueLength *int64
 	_, err := pgx.ForEachRow(rows, []any{&index, &version.generation, &version.isBackfill, &valueLength, &version.isMark}, func() error {
+		index += startIndex
 		version.byteCount = int64(len(p.keys[index]) + len(p.subkeys[index]))
 		if version.isDelete = valueLength == nil; !version.isDelete {
 			version.byteCount += *valueLength

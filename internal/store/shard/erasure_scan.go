@@ -1,14 +1,37 @@
 package shard
 
 import (
+	"context"
 	"time"
 
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/erasure"
 	"github.com/bilmora/genpin/storekit"
 )
 
 // GetWatchlist returns the watchlist of the shard's present data.
 func (s *Shard) GetWatchlist() *erasure.Watchlist { return s.erasure.watchlist.Load() }
+
+// ExpandErasures is erasure.Expand for the batch that the shard commits next. It belongs to the writer.
+func (s *Shard) ExpandErasures(ctx context.Context, batch *genpinv1.CommitBatch) error {
+	return erasure.Expand(ctx, s.Identity.Store, timeoutBackend{s.Backend, s}, s.GetWatchlist(), s.GetView().Control, batch)
+}
+
+// timeoutBackend is the backend of shard, with reads that fail after storageTimeout without progress.
+type timeoutBackend struct {
+	storekit.Backend
+	shard *Shard
+}
+
+func (b timeoutBackend) OpenSnapshot(ctx context.Context) (storekit.Snapshot, error) {
+	return b.shard.openSnapshotWithin(ctx)
+}
+
+func (b timeoutBackend) Lookup(ctx context.Context, lookups []storekit.Lookup, results *storekit.Results) error {
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	return b.Backend.Lookup(ctx, lookups, results)
+}
 
 // PrepareErasure starts to find the rows of keys in a graph shard, and reports whether that is still in progress. It does
 // not block. A host scans one shard at a time, for all keys that are waiting.

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -11,7 +12,10 @@ import (
 	"github.com/bilmora/genpin/internal/direct"
 )
 
-const maxConcurrentTransfers = 2
+const (
+	maxConcurrentTransfers  = 2
+	maxTransferMessageBytes = 4 << 20
+)
 
 // SendCheckpoint answers a FetchCheckpoint call for the shard.
 func (s *Shard) SendCheckpoint(request *genpinv1.FetchCheckpointRequest, stream genpinv1.CheckpointService_FetchCheckpointServer) error {
@@ -52,8 +56,10 @@ type transferWriter struct {
 
 // Write may return before data is sent, because Send has encoded a copy by then.
 func (w transferWriter) Write(data []byte) (int, error) {
-	if err := w.stream.Send(&genpinv1.CheckpointData{Data: data}); err != nil {
-		return 0, err
+	for part := range slices.Chunk(data, maxTransferMessageBytes) {
+		if err := w.stream.Send(&genpinv1.CheckpointData{Data: part}); err != nil {
+			return 0, err
+		}
 	}
 	return len(data), nil
 }
