@@ -19,6 +19,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/fence"
 	"github.com/bilmora/genpin/internal/schema"
 )
 
@@ -139,7 +140,9 @@ func (c *Client) GetOutboxSchema(ctx context.Context) (*genpinv1.Schema, error) 
 
 // ExtendSchema adds what addition has and the cluster's schema lacks, and returns the result.
 func (c *Client) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
-	extended, err := callAdmin(ctx, c, genpinv1.AdminServiceClient.ExtendSchema, addition)
+	extended, err := fence.ExtendSchema(addition, func(addition *genpinv1.Schema) (*genpinv1.Schema, error) {
+		return callAdmin(ctx, c, genpinv1.AdminServiceClient.ExtendSchema, addition)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -167,7 +170,9 @@ func (c *Client) GetStatus(ctx context.Context) (*genpinv1.ClusterStatus, error)
 
 // MoveShards records which hosts are to hold the shards of a store. GetStatus shows the progress of the moves.
 func (c *Client) MoveShards(ctx context.Context, request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
-	return callAdmin(ctx, c, genpinv1.AdminServiceClient.MoveShards, request)
+	return fence.MoveShards(ctx, request, func(request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
+		return callAdmin(ctx, c, genpinv1.AdminServiceClient.MoveShards, request)
+	})
 }
 
 // SplitShards doubles the shards of a store. GetStatus shows the progress among the moves.

@@ -301,3 +301,15 @@ func TestProducerSavesEverythingBeforeAnInvalidTransaction(t *testing.T) {
 		require.ErrorIs(t, outcome, ErrProducerFailed)
 	}
 }
+
+func TestSessionJoinsItsTokenWithThatOfTheRequest(t *testing.T) {
+	cluster := &fakeCluster{}
+	session := newTestClient(t, cluster).NewSession()
+	request := &genpinv1.GetContextRequest{SessionToken: "own"}
+	for index, expected := range []string{"own", "own.session1"} {
+		_, err := session.GetContext(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, expected, cluster.readRequests[index].SessionToken)
+	}
+	require.Equal(t, "own", request.SessionToken)
+}

@@ -8,6 +8,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/fence"
 )
 
 // CreateSnapshot keeps the generation of leaseToken readable for ttl, or with an empty one the newest. Any process can read
@@ -21,8 +22,10 @@ func (c *Client) CreateSnapshot(ctx context.Context, name, leaseToken string, tt
 		}
 		leaseToken = response.LeaseToken
 	}
-	request := &genpinv1.CreateSnapshotRequest{Name: name, LeaseToken: leaseToken, Ttl: durationpb.New(ttl)}
-	return callAdmin(ctx, c, genpinv1.AdminServiceClient.CreateSnapshot, request)
+	return fence.ChangeSnapshots(ctx, c.ListSnapshots, func(condition *genpinv1.ChangeCondition) (*genpinv1.NamedSnapshot, error) {
+		request := &genpinv1.CreateSnapshotRequest{Name: name, LeaseToken: leaseToken, Ttl: durationpb.New(ttl), Condition: condition}
+		return callAdmin(ctx, c, genpinv1.AdminServiceClient.CreateSnapshot, request)
+	})
 }
 
 // ListSnapshots returns the named snapshots, including those that have failed and not yet expired.
@@ -49,7 +52,9 @@ func (c *Client) FindSnapshot(ctx context.Context, name string) (*genpinv1.Named
 
 // DeleteSnapshot ends the snapshot called name, if there is one.
 func (c *Client) DeleteSnapshot(ctx context.Context, name string) error {
-	_, err := callAdmin(ctx, c, genpinv1.AdminServiceClient.DeleteSnapshot, &genpinv1.DeleteSnapshotRequest{Name: name})
+	_, err := fence.ChangeSnapshots(ctx, c.ListSnapshots, func(condition *genpinv1.ChangeCondition) (*genpinv1.NamedSnapshotList, error) {
+		return callAdmin(ctx, c, genpinv1.AdminServiceClient.DeleteSnapshot, &genpinv1.DeleteSnapshotRequest{Name: name, Condition: condition})
+	})
 	return err
 }
 

@@ -25,7 +25,7 @@ func (c *Client) SetRecall(ctx context.Context, vectorName string, recall float6
 	if vector == nil {
 		return nil, apierror.NewInvalidField("vector_name", vectorName, "the schema has no such vector")
 	}
-	addition := &genpinv1.Schema{}
+	addition := &genpinv1.Schema{BaseGeneration: new(schema.GetGeneration(current))}
 	if vectorName == "" {
 		addition.Documents = &genpinv1.DocumentSchema{Dimension: vector.Dimension, Metric: vector.Metric, Recall: recall}
 	} else {

@@ -74,15 +74,16 @@ func (s *Session) GetToken() string {
 	return s.token
 }
 
-// GetContext is Client.GetContext with the session's token, unless request has a token of its own.
+// GetContext is Client.GetContext at or above the generations of both the session and request.SessionToken.
 func (s *Session) GetContext(ctx context.Context, request *genpinv1.GetContextRequest) (*genpinv1.GetContextResponse, error) {
-	var sentParts []sessionPart
-	if request.SessionToken == "" {
-		request = copyRequest(request)
-		s.mutex.Lock()
-		sentParts = s.parts
-		request.SessionToken = s.token
-		s.mutex.Unlock()
+	s.mutex.Lock()
+	sentParts, sessionToken := s.parts, s.token
+	s.mutex.Unlock()
+	request = copyRequest(request)
+	if request.SessionToken == "" || request.SessionToken == sessionToken {
+		request.SessionToken = sessionToken
+	} else if sessionToken != "" {
+		request.SessionToken += token.SessionSeparator + sessionToken
 	}
 	response, err := s.client.GetContext(ctx, request)
 	if err == nil {

@@ -33,7 +33,7 @@ func newMCPCommand() *cobra.Command {
 		Long: "Serve the tool " + contextToolName + " by the Model Context Protocol, on standard input and output.\n" +
 			`The calls of one turn read one generation, also parallel ones. The model names each turn, unless the host that runs
 the agent sets it. After lease_ttl a turn may fail with LEASE_EXPIRED, but it never moves to another generation.
-The server remembers 10,000 turns.
+The server keeps about 20 bytes for each ended turn.
 
 A result has up to 100 steps, with a page_token for the rest, and 50 documents, with the first 4,000 characters of each.
 The embedding API gets the text of each search. Its key is sent only over https or to loopback.`,

@@ -34,7 +34,10 @@ func (t *contextTool) handleCall(
 	if err != nil {
 		return nil, nil, err
 	}
-	snapshot := t.turns.getSnapshot(input.Turn)
+	snapshot, err := t.turns.getSnapshot(input.Turn)
+	if err != nil {
+		return nil, nil, addAdvice(err)
+	}
 	// The token would pin this turn to the generation of another.
 	if input.PageToken != "" && snapshot.GetExpiry().IsZero() {
 		return nil, nil, fmt.Errorf("page_token is not of turn %q: repeat the call without it", input.Turn)
@@ -57,13 +60,15 @@ func (t *contextTool) handleCall(
 	}
 }
 
+func addAdvice(err error) error { return fmt.Errorf("%w\n%s", err, getAdvice(apierror.FromError(err))) }
+
 // readAsText returns the text form of the response and the number of its walk's steps, or an error with advice.
 func readAsText(
 	ctx context.Context, snapshot *client.Snapshot, request *genpinv1.GetContextRequest,
 ) (text string, stepCount int, err error) {
 	response, err := snapshot.GetContext(ctx, request)
 	if err != nil {
-		return "", 0, fmt.Errorf("%w\n%s", err, getAdvice(apierror.FromError(err)))
+		return "", 0, addAdvice(err)
 	}
 	var output strings.Builder
 	err = writeAlignedText(&output, response, func(writer io.Writer, response *genpinv1.GetContextResponse) {

@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/placement"
 )
 
@@ -62,9 +63,10 @@ func (c *coordinator) commitPlacement(ctx context.Context, l *leadership, next *
 
 // knownPlacement is a copy of what a leader knows about the hosts, so that planning needs no lock.
 type knownPlacement struct {
-	committed *genpinv1.Placement
-	hosts     map[genpinv1.Store][]*placement.Host
-	usage     map[genpinv1.Store][]placement.Usage
+	formatVersion uint32
+	committed     *genpinv1.Placement
+	hosts         map[genpinv1.Store][]*placement.Host
+	usage         map[genpinv1.Store][]placement.Usage
 }
 
 // describePlacement takes a host's shards from the placement, or else from its own report to this or an earlier leader, or else from config.
@@ -101,6 +103,7 @@ func (p *publisher) describePlacement(config *cluster.Config) knownPlacement {
 		}
 	}
 	described := knownPlacement{committed: p.placement, hosts: map[genpinv1.Store][]*placement.Host{}, usage: map[genpinv1.Store][]placement.Usage{}}
+	described.formatVersion = p.outbox.formatVersion
 	for name, known := range hosts {
 		known.Name = name
 		described.hosts[known.store] = append(described.hosts[known.store], &known.Host)
@@ -139,6 +142,13 @@ func (k knownPlacement) planPlacement(request *genpinv1.MoveShardsRequest) (*gen
 	if err != nil {
 		return nil, nil, err
 	}
+	isDuplicate, err := checkCondition(request.Condition, k.committed.GetVersion(), k.committed.GetRecentRequestIds())
+	if err != nil {
+		return nil, nil, err
+	}
+	if isDuplicate {
+		return nil, &genpinv1.MoveShardsResponse{Store: store, PlacementVersion: k.committed.GetVersion()}, nil
+	}
 	describeHost := func(host *placement.Host) *genpinv1.HostPlacement {
 		return &genpinv1.HostPlacement{Store: store, Shards: host.Shards, IsDrained: host.IsDrained}
 	}
@@ -162,5 +172,8 @@ func (k knownPlacement) planPlacement(request *genpinv1.MoveShardsRequest) (*gen
 	}
 	next := newNextPlacement(k.committed)
 	maps.Copy(next.Hosts, changed)
+	if k.formatVersion >= format.V5 {
+		next.RecentRequestIds = appendRequestID(next.RecentRequestIds, request.Condition)
+	}
 	return next, response, nil
 }

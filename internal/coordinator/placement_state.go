@@ -42,6 +42,7 @@ func newNextPlacement(committed *genpinv1.Placement) *genpinv1.Placement {
 	next := &genpinv1.Placement{
 		Version: committed.GetVersion() + 1, Hosts: map[string]*genpinv1.HostPlacement{}, AddedHosts: map[string]*genpinv1.HostPlacement{},
 	}
+	next.RecentRequestIds = committed.GetRecentRequestIds()
 	next.SplitCounts = map[int32]uint32{}
 	maps.Copy(next.SplitCounts, committed.GetSplitCounts())
 	maps.Copy(next.Hosts, committed.GetHosts())

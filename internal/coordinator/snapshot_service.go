@@ -30,18 +30,32 @@ type snapshotService struct {
 	mutex wait.Mutex
 }
 
-// snapshotEdit changes a copy of the current list.
-type snapshotEdit func(list snapshotList, state record, usage historyUsage) (snapshotList, error)
-
 // ChangeSnapshots commits also if request changes nothing, so that a deposed leader cannot answer.
 func (s *snapshotService) ChangeSnapshots(ctx context.Context, request *coordinatorpb.ChangeSnapshotsRequest) (*genpinv1.NamedSnapshotList, error) {
-	list, err := s.updateSnapshots(ctx, func(list snapshotList, state record, usage historyUsage) (snapshotList, error) {
-		if request.Creation != nil {
-			return s.createSnapshot(request.Creation, list, state, usage)
-		}
-		return slices.DeleteFunc(list, func(snapshot *genpinv1.NamedSnapshot) bool { return snapshot.Name == request.DeletedName }), nil
-	})
-	return &genpinv1.NamedSnapshotList{Snapshots: list}, err
+	result, err := s.updateSnapshots(ctx, request)
+	return &genpinv1.NamedSnapshotList{Snapshots: result.list, Version: result.version}, err
+}
+
+// applyRequest returns snapshots after request. It may change snapshots.list.
+func (s *snapshotService) applyRequest(
+	request *coordinatorpb.ChangeSnapshotsRequest, snapshots timedSnapshots, state record, usage historyUsage, formatVersion uint32,
+) (timedSnapshots, error) {
+	isDuplicate, err := checkCondition(request.Condition, snapshots.version, snapshots.recentRequestIDs)
+	switch {
+	case isDuplicate || err != nil:
+		return snapshots, err
+	case request.Creation != nil:
+		snapshots.list, err = s.createSnapshot(request.Creation, snapshots.list, state, usage)
+	case request.DeletedName != "":
+		snapshots.list = slices.DeleteFunc(snapshots.list, func(snapshot *genpinv1.NamedSnapshot) bool { return snapshot.Name == request.DeletedName })
+	default:
+		return snapshots, nil
+	}
+	if formatVersion >= format.V5 {
+		snapshots.version++
+		snapshots.recentRequestIDs = appendRequestID(snapshots.recentRequestIDs, request.Condition)
+	}
+	return snapshots, err
 }
 
 func (s *snapshotService) createSnapshot(
@@ -68,48 +82,49 @@ func (s *snapshotService) createSnapshot(
 	return list, budgetErr
 }
 
-// updateSnapshots commits the result of edit. If that is nil, it commits only what time and the budget have changed.
-func (s *snapshotService) updateSnapshots(ctx context.Context, edit snapshotEdit) (snapshotList, error) {
+// updateSnapshots commits the result of request. If that is nil, it commits only what time and the budget have changed.
+func (s *snapshotService) updateSnapshots(ctx context.Context, request *coordinatorpb.ChangeSnapshotsRequest) (timedSnapshots, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	c := s.coordinator
 	l := c.leadership.Load()
 	if l == nil {
-		return nil, c.newNotLeaderError()
+		return timedSnapshots{}, c.newNotLeaderError()
 	}
 	c.mutex.Lock()
 	now := c.getTime()
 	usage := l.publisher.findHighestHistoryUsage()
 	isReady := l.publisher.hasHeardReplicas(now) && !l.publisher.isResuming() && c.outbox.head != 0
-	formatErr := format.Require(c.outbox.formatVersion, format.V4, "a named snapshot")
+	formatVersion := c.outbox.formatVersion
 	c.mutex.Unlock()
 	if !isReady {
-		return nil, apierror.New(apierror.CoordinatorUnavailable, "%s is a new leader, or nothing is published yet", c.node.Name)
+		return timedSnapshots{}, apierror.New(apierror.CoordinatorUnavailable, "%s is a new leader, or nothing is published yet", c.node.Name)
 	}
-	if formatErr != nil {
-		return nil, formatErr
+	if err := format.Require(formatVersion, format.V4, "a named snapshot"); err != nil {
+		return timedSnapshots{}, err
 	}
 	committed := c.stateMachine.getNamedSnapshots()
 	state := c.stateMachine.getState()
-	list := committed.list.advanceTime(now - committed.time)
-	isDue := list.failSnapshots(state.floor, usage) || len(list) < len(committed.list) || now-committed.time > snapshotRefreshInterval
-	if edit != nil {
+	next := committed
+	next.list = committed.list.advanceTime(now - committed.time)
+	isDue := next.list.failSnapshots(state.floor, usage) || len(next.list) < len(committed.list) || now-committed.time > snapshotRefreshInterval
+	if request != nil {
 		var err error
-		if list, err = edit(list, state, usage); err != nil {
-			return nil, err
+		if next, err = s.applyRequest(request, next, state, usage, formatVersion); err != nil {
+			return timedSnapshots{}, err
 		}
 	} else if !isDue {
-		return list, nil
+		return next, nil
 	}
 	// The next update must read this one's result, so the wait does not end with the caller.
-	proposal, err := c.group.ProposeInTerm(ctx, l.term, encodeNamedSnapshots(list, nil))
+	proposal, err := c.group.ProposeInTerm(ctx, l.term, encodeNamedSnapshots(next, nil))
 	if err == nil {
 		_, err = proposal.Wait(context.WithoutCancel(ctx))
 	}
 	if err != nil {
-		return nil, apierror.New(apierror.CoordinatorUnavailable, "%s did not commit the snapshots: %v", c.node.Name, err)
+		return timedSnapshots{}, apierror.New(apierror.CoordinatorUnavailable, "%s did not commit the snapshots: %v", c.node.Name, err)
 	}
-	return list, nil
+	return next, nil
 }
 
 // superviseSnapshots runs on every member.

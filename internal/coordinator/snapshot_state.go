@@ -20,10 +20,14 @@ const namedSnapshotsPrefix = "genpin snapshots\x00"
 type timedSnapshots struct {
 	list snapshotList
 	time time.Duration
+	// version and recentRequestIDs are as in NamedSnapshotList.
+	version          uint64
+	recentRequestIDs []uint64
 }
 
-func encodeNamedSnapshots(list snapshotList, rest []byte) []byte {
-	encoded, _ := (&genpinv1.NamedSnapshotList{Snapshots: list}).MarshalVT() // MarshalVT cannot fail for this message.
+func encodeNamedSnapshots(snapshots timedSnapshots, rest []byte) []byte {
+	list := &genpinv1.NamedSnapshotList{Snapshots: snapshots.list, Version: snapshots.version, RecentRequestIds: snapshots.recentRequestIDs}
+	encoded, _ := list.MarshalVT() // MarshalVT cannot fail for this message.
 	return append(protowire.AppendBytes([]byte(namedSnapshotsPrefix), encoded), rest...)
 }
 
@@ -38,7 +42,7 @@ func (l *stateMachine) applyNamedSnapshots(data []byte) (rest []byte, err error)
 		}
 		rest = rest[length:]
 	}
-	l.namedSnapshots.Store(&timedSnapshots{decoded.Snapshots, l.getTime()})
+	l.namedSnapshots.Store(&timedSnapshots{decoded.Snapshots, l.getTime(), decoded.Version, decoded.RecentRequestIds})
 	return rest, nil
 }
 

@@ -145,8 +145,8 @@ func (l *stateMachine) Snapshot() ([]byte, error) {
 	if placement := l.getPlacement(); placement != nil {
 		encoded = encodePlacement(placement, encoded)
 	}
-	if committed := l.getNamedSnapshots(); len(committed.list) > 0 {
-		encoded = encodeNamedSnapshots(committed.list, encoded)
+	if committed := l.getNamedSnapshots(); len(committed.list) > 0 || committed.version > 0 {
+		encoded = encodeNamedSnapshots(committed, encoded)
 	}
 	return encoded, nil
 }

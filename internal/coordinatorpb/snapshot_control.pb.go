@@ -23,9 +23,11 @@ const (
 )
 
 type ChangeSnapshotsRequest struct {
-	state         protoimpl.MessageState    `protogen:"open.v1"`
-	Creation      *v1.CreateSnapshotRequest `protobuf:"bytes,1,opt,name=creation,proto3" json:"creation,omitempty"`
-	DeletedName   string                    `protobuf:"bytes,2,opt,name=deleted_name,json=deletedName,proto3" json:"deleted_name,omitempty"`
+	state       protoimpl.MessageState    `protogen:"open.v1"`
+	Creation    *v1.CreateSnapshotRequest `protobuf:"bytes,1,opt,name=creation,proto3" json:"creation,omitempty"`
+	DeletedName string                    `protobuf:"bytes,2,opt,name=deleted_name,json=deletedName,proto3" json:"deleted_name,omitempty"`
+	// That of the creation or deletion.
+	Condition     *v1.ChangeCondition `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,14 +76,22 @@ func (x *ChangeSnapshotsRequest) GetDeletedName() string {
 	return ""
 }
 
+func (x *ChangeSnapshotsRequest) GetCondition() *v1.ChangeCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 var File_snapshot_control_proto protoreflect.FileDescriptor
 
 const file_snapshot_control_proto_rawDesc = "" +
 	"\n" +
-	"\x16snapshot_control.proto\x12\tgenpin.v1\x1a\x18genpin/v1/snapshot.proto\"y\n" +
+	"\x16snapshot_control.proto\x12\tgenpin.v1\x1a\x19genpin/v1/condition.proto\x1a\x18genpin/v1/snapshot.proto\"\xb3\x01\n" +
 	"\x16ChangeSnapshotsRequest\x12<\n" +
 	"\bcreation\x18\x01 \x01(\v2 .genpin.v1.CreateSnapshotRequestR\bcreation\x12!\n" +
-	"\fdeleted_name\x18\x02 \x01(\tR\vdeletedName2l\n" +
+	"\fdeleted_name\x18\x02 \x01(\tR\vdeletedName\x128\n" +
+	"\tcondition\x18\x03 \x01(\v2\x1a.genpin.v1.ChangeConditionR\tcondition2l\n" +
 	"\x16SnapshotControlService\x12R\n" +
 	"\x0fChangeSnapshots\x12!.genpin.v1.ChangeSnapshotsRequest\x1a\x1c.genpin.v1.NamedSnapshotListB2Z0github.com/bilmora/genpin/internal/coordinatorpbb\x06proto3"
 
@@ -101,17 +111,19 @@ var file_snapshot_control_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
 var file_snapshot_control_proto_goTypes = []any{
 	(*ChangeSnapshotsRequest)(nil),   // 0: genpin.v1.ChangeSnapshotsRequest
 	(*v1.CreateSnapshotRequest)(nil), // 1: genpin.v1.CreateSnapshotRequest
-	(*v1.NamedSnapshotList)(nil),     // 2: genpin.v1.NamedSnapshotList
+	(*v1.ChangeCondition)(nil),       // 2: genpin.v1.ChangeCondition
+	(*v1.NamedSnapshotList)(nil),     // 3: genpin.v1.NamedSnapshotList
 }
 var file_snapshot_control_proto_depIdxs = []int32{
 	1, // 0: genpin.v1.ChangeSnapshotsRequest.creation:type_name -> genpin.v1.CreateSnapshotRequest
-	0, // 1: genpin.v1.SnapshotControlService.ChangeSnapshots:input_type -> genpin.v1.ChangeSnapshotsRequest
-	2, // 2: genpin.v1.SnapshotControlService.ChangeSnapshots:output_type -> genpin.v1.NamedSnapshotList
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: genpin.v1.ChangeSnapshotsRequest.condition:type_name -> genpin.v1.ChangeCondition
+	0, // 2: genpin.v1.SnapshotControlService.ChangeSnapshots:input_type -> genpin.v1.ChangeSnapshotsRequest
+	3, // 3: genpin.v1.SnapshotControlService.ChangeSnapshots:output_type -> genpin.v1.NamedSnapshotList
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_snapshot_control_proto_init() }

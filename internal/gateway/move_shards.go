@@ -9,6 +9,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/fence"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -21,7 +22,9 @@ const (
 
 // MoveShards implements AdminService.
 func (s *adminService) MoveShards(ctx context.Context, request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
-	return forwardToCoordinator(ctx, s, genpinv1.NewPlacementServiceClient, genpinv1.PlacementServiceClient.MoveShards, request)
+	return fence.MoveShards(ctx, request, func(request *genpinv1.MoveShardsRequest) (*genpinv1.MoveShardsResponse, error) {
+		return forwardToCoordinator(ctx, s, genpinv1.NewPlacementServiceClient, genpinv1.PlacementServiceClient.MoveShards, request)
+	})
 }
 
 // SplitShards implements AdminService.

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/fence"
 	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/schema"
 )
@@ -18,7 +19,9 @@ const schemaPublicationTimeout = 2 * time.Second
 
 // ExtendSchema implements AdminService.
 func (s *adminService) ExtendSchema(ctx context.Context, addition *genpinv1.Schema) (*genpinv1.Schema, error) {
-	extended, err := forwardToOutbox(ctx, s, genpinv1.OutboxServiceClient.ExtendSchema, addition)
+	extended, err := fence.ExtendSchema(addition, func(addition *genpinv1.Schema) (*genpinv1.Schema, error) {
+		return forwardToOutbox(ctx, s, genpinv1.OutboxServiceClient.ExtendSchema, addition)
+	})
 	if err != nil {
 		return nil, err
 	}

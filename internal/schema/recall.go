@@ -36,13 +36,17 @@ func checkRecall(recall float64) *apierror.Error {
 }
 
 // changeRecall returns the recall and recall_changes that current has after it is extended by added.
-func changeRecall(current, added *Vector) (float64, []*genpinv1.RecallChange) {
+// baseGeneration is that of the addition, and may be nil.
+func changeRecall(current, added *Vector, baseGeneration *uint64) (float64, []*genpinv1.RecallChange) {
 	// A caller may return the schema that it has fetched, which must not undo a change that was made since.
 	fetchedCount := len(added.RecallChanges)
 	isFetched := fetchedCount > 0 && fetchedCount <= len(current.RecallChanges) &&
 		added.RecallChanges[fetchedCount-1].GetFirstGeneration() == current.RecallChanges[fetchedCount-1].FirstGeneration &&
 		added.Recall == current.RecallChanges[fetchedCount-1].Recall
-	if added.Recall == 0 || added.Recall == current.Recall || isFetched {
+	// That change is concurrent with the call, or later than it, so the call is ordered before it.
+	isSuperseded := baseGeneration != nil && len(current.RecallChanges) > 0 &&
+		current.RecallChanges[len(current.RecallChanges)-1].FirstGeneration > *baseGeneration
+	if added.Recall == 0 || added.Recall == current.Recall || isFetched || isSuperseded {
 		return current.Recall, current.RecallChanges
 	}
 	return added.Recall, append(current.RecallChanges, &genpinv1.RecallChange{Recall: added.Recall})

@@ -101,7 +101,7 @@ func extendVectors(schema, addition *genpinv1.Schema) *apierror.Error {
 		}
 		schema.Documents = cmp.Or(schema.Documents, &genpinv1.DocumentSchema{Dimension: documents.Dimension, Metric: documents.Metric})
 		schema.Documents.Recall, schema.Documents.RecallChanges = changeRecall(
-			newDefaultVector(schema.Documents), newDefaultVector(documents))
+			newDefaultVector(schema.Documents), newDefaultVector(documents), addition.BaseGeneration)
 	}
 	activeCount := len(slices.DeleteFunc(slices.Clone(schema.Vectors), func(vector *Vector) bool { return vector.EndGeneration != 0 }))
 	for position, added := range addition.GetVectors() {
@@ -122,7 +122,7 @@ func extendVectors(schema, addition *genpinv1.Schema) *apierror.Error {
 			schema.Vectors = append(schema.Vectors, current)
 			activeCount++
 		}
-		current.Recall, current.RecallChanges = changeRecall(current, added)
+		current.Recall, current.RecallChanges = changeRecall(current, added, addition.BaseGeneration)
 		if activeCount > limits.MaxNamedVectors {
 			return apierror.NewLimitExceeded("vectors", activeCount, limits.MaxNamedVectors, "vectors that are not dropped")
 		}

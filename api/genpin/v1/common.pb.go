@@ -285,8 +285,11 @@ type Schema struct {
 	Keywords *KeywordSchema `protobuf:"bytes,14,opt,name=keywords,proto3" json:"keywords,omitempty"`
 	// The edge types that a walk can follow from target to source. It does not add to edge_types.
 	ReversibleEdgeTypes []*ReversibleEdgeType `protobuf:"bytes,20,rep,name=reversible_edge_types,json=reversibleEdgeTypes,proto3" json:"reversible_edge_types,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Only in a request of ExtendSchema: the last of change_generations, or 0, as read before the first attempt. The request
+	// does not replace a recall that was set after it. If it is absent, the gateway reads it when the request arrives.
+	BaseGeneration *uint64 `protobuf:"varint,30,opt,name=base_generation,json=baseGeneration,proto3,oneof" json:"base_generation,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Schema) Reset() {
@@ -401,6 +404,13 @@ func (x *Schema) GetReversibleEdgeTypes() []*ReversibleEdgeType {
 		return x.ReversibleEdgeTypes
 	}
 	return nil
+}
+
+func (x *Schema) GetBaseGeneration() uint64 {
+	if x != nil && x.BaseGeneration != nil {
+		return *x.BaseGeneration
+	}
+	return 0
 }
 
 // KeywordSchema cannot be dropped. The weights of the words come from a sample of the shared documents, and belong to the
@@ -1695,7 +1705,7 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\bmetadata\x18\x04 \x03(\v2\x1e.genpin.v1.Error.MetadataEntryR\bmetadata\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb7\x05\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x05\n" +
 	"\x06Schema\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12D\n" +
 	"\x0efeature_groups\x18\x02 \x03(\v2\x1d.genpin.v1.FeatureGroupSchemaR\rfeatureGroups\x127\n" +
@@ -1711,7 +1721,9 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"uniqueKeys\x121\n" +
 	"\avectors\x18\r \x03(\v2\x17.genpin.v1.VectorSchemaR\avectors\x124\n" +
 	"\bkeywords\x18\x0e \x01(\v2\x18.genpin.v1.KeywordSchemaR\bkeywords\x12Q\n" +
-	"\x15reversible_edge_types\x18\x14 \x03(\v2\x1d.genpin.v1.ReversibleEdgeTypeR\x13reversibleEdgeTypesJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\":\n" +
+	"\x15reversible_edge_types\x18\x14 \x03(\v2\x1d.genpin.v1.ReversibleEdgeTypeR\x13reversibleEdgeTypes\x12,\n" +
+	"\x0fbase_generation\x18\x1e \x01(\x04H\x00R\x0ebaseGeneration\x88\x01\x01B\x12\n" +
+	"\x10_base_generationJ\x04\b\x06\x10\aJ\x04\b\a\x10\b\":\n" +
 	"\rKeywordSchema\x12)\n" +
 	"\x10first_generation\x18\x01 \x01(\x04R\x0ffirstGeneration\"\x84\x01\n" +
 	"\x12ReversibleEdgeType\x12\x12\n" +
@@ -1904,6 +1916,7 @@ func file_genpin_v1_common_proto_init() {
 	if File_genpin_v1_common_proto != nil {
 		return
 	}
+	file_genpin_v1_common_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -104,7 +104,9 @@ type MoveShardsRequest struct {
 	// With from: give the shards to no other host, so that each has fewer replicas. The last replica is refused.
 	WithoutReplacement bool `protobuf:"varint,5,opt,name=without_replacement,json=withoutReplacement,proto3" json:"without_replacement,omitempty"`
 	// Return the changes without making them.
-	DryRun        bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun bool `protobuf:"varint,6,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// On the placement_version of a dry run.
+	Condition     *ChangeCondition `protobuf:"bytes,7,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,13 @@ func (x *MoveShardsRequest) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *MoveShardsRequest) GetCondition() *ChangeCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
 }
 
 // MoveShardsResponse is sent once the placement is committed. CoordinatorStatus.moves then shows the progress.
@@ -680,9 +689,11 @@ type Placement struct {
 	// The configured shards of hosts that a leader's cluster file lacked or described otherwise. They override no host's own file.
 	AddedHosts map[string]*HostPlacement `protobuf:"bytes,3,rep,name=added_hosts,json=addedHosts,proto3" json:"added_hosts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By the number of the Store. The shards in hosts have these split counts, and those in added_hosts have none.
-	SplitCounts   map[int32]uint32 `protobuf:"bytes,4,rep,name=split_counts,json=splitCounts,proto3" json:"split_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SplitCounts map[int32]uint32 `protobuf:"bytes,4,rep,name=split_counts,json=splitCounts,proto3" json:"split_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// From format version 5 on: ChangeCondition.request_id of the latest moves, oldest first.
+	RecentRequestIds []uint64 `protobuf:"fixed64,10,rep,packed,name=recent_request_ids,json=recentRequestIds,proto3" json:"recent_request_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -739,6 +750,13 @@ func (x *Placement) GetAddedHosts() map[string]*HostPlacement {
 func (x *Placement) GetSplitCounts() map[int32]uint32 {
 	if x != nil {
 		return x.SplitCounts
+	}
+	return nil
+}
+
+func (x *Placement) GetRecentRequestIds() []uint64 {
+	if x != nil {
+		return x.RecentRequestIds
 	}
 	return nil
 }
@@ -808,14 +826,15 @@ var File_genpin_v1_placement_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_placement_proto_rawDesc = "" +
 	"\n" +
-	"\x19genpin/v1/placement.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\"\xd6\x01\n" +
+	"\x19genpin/v1/placement.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x19genpin/v1/condition.proto\"\x90\x02\n" +
 	"\x11MoveShardsRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x03(\tR\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x03(\tR\x02to\x12\x16\n" +
 	"\x06shards\x18\x03 \x03(\rR\x06shards\x12;\n" +
 	"\x10rebalanced_store\x18\x04 \x01(\x0e2\x10.genpin.v1.StoreR\x0frebalancedStore\x12/\n" +
 	"\x13without_replacement\x18\x05 \x01(\bR\x12withoutReplacement\x12\x17\n" +
-	"\adry_run\x18\x06 \x01(\bR\x06dryRun\"\x9f\x01\n" +
+	"\adry_run\x18\x06 \x01(\bR\x06dryRun\x128\n" +
+	"\tcondition\x18\a \x01(\v2\x1a.genpin.v1.ChangeConditionR\tcondition\"\x9f\x01\n" +
 	"\x12MoveShardsResponse\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x124\n" +
 	"\achanges\x18\x02 \x03(\v2\x1a.genpin.v1.PlacementChangeR\achanges\x12+\n" +
@@ -858,13 +877,15 @@ const file_genpin_v1_placement_proto_rawDesc = "" +
 	"is_drained\x18\x04 \x01(\bR\tisDrained\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x05 \x01(\x04R\tbyteCount\x122\n" +
-	"\x15operations_per_second\x18\x06 \x01(\x01R\x13operationsPerSecond\"\xda\x03\n" +
+	"\x15operations_per_second\x18\x06 \x01(\x01R\x13operationsPerSecond\"\x88\x04\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x125\n" +
 	"\x05hosts\x18\x02 \x03(\v2\x1f.genpin.v1.Placement.HostsEntryR\x05hosts\x12E\n" +
 	"\vadded_hosts\x18\x03 \x03(\v2$.genpin.v1.Placement.AddedHostsEntryR\n" +
 	"addedHosts\x12H\n" +
-	"\fsplit_counts\x18\x04 \x03(\v2%.genpin.v1.Placement.SplitCountsEntryR\vsplitCounts\x1aR\n" +
+	"\fsplit_counts\x18\x04 \x03(\v2%.genpin.v1.Placement.SplitCountsEntryR\vsplitCounts\x12,\n" +
+	"\x12recent_request_ids\x18\n" +
+	" \x03(\x06R\x10recentRequestIds\x1aR\n" +
 	"\n" +
 	"HostsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12.\n" +
@@ -919,28 +940,30 @@ var file_genpin_v1_placement_proto_goTypes = []any{
 	nil,                         // 12: genpin.v1.Placement.AddedHostsEntry
 	nil,                         // 13: genpin.v1.Placement.SplitCountsEntry
 	(Store)(0),                  // 14: genpin.v1.Store
+	(*ChangeCondition)(nil),     // 15: genpin.v1.ChangeCondition
 }
 var file_genpin_v1_placement_proto_depIdxs = []int32{
 	14, // 0: genpin.v1.MoveShardsRequest.rebalanced_store:type_name -> genpin.v1.Store
-	14, // 1: genpin.v1.MoveShardsResponse.store:type_name -> genpin.v1.Store
-	3,  // 2: genpin.v1.MoveShardsResponse.changes:type_name -> genpin.v1.PlacementChange
-	14, // 3: genpin.v1.SplitShardsRequest.store:type_name -> genpin.v1.Store
-	14, // 4: genpin.v1.SplitShardsResponse.store:type_name -> genpin.v1.Store
-	14, // 5: genpin.v1.StoreShards.store:type_name -> genpin.v1.Store
-	14, // 6: genpin.v1.ShardMove.store:type_name -> genpin.v1.Store
-	0,  // 7: genpin.v1.ShardMove.phase:type_name -> genpin.v1.ShardMovePhase
-	14, // 8: genpin.v1.HostStatus.store:type_name -> genpin.v1.Store
-	11, // 9: genpin.v1.Placement.hosts:type_name -> genpin.v1.Placement.HostsEntry
-	12, // 10: genpin.v1.Placement.added_hosts:type_name -> genpin.v1.Placement.AddedHostsEntry
-	13, // 11: genpin.v1.Placement.split_counts:type_name -> genpin.v1.Placement.SplitCountsEntry
-	14, // 12: genpin.v1.HostPlacement.store:type_name -> genpin.v1.Store
-	10, // 13: genpin.v1.Placement.HostsEntry.value:type_name -> genpin.v1.HostPlacement
-	10, // 14: genpin.v1.Placement.AddedHostsEntry.value:type_name -> genpin.v1.HostPlacement
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	15, // 1: genpin.v1.MoveShardsRequest.condition:type_name -> genpin.v1.ChangeCondition
+	14, // 2: genpin.v1.MoveShardsResponse.store:type_name -> genpin.v1.Store
+	3,  // 3: genpin.v1.MoveShardsResponse.changes:type_name -> genpin.v1.PlacementChange
+	14, // 4: genpin.v1.SplitShardsRequest.store:type_name -> genpin.v1.Store
+	14, // 5: genpin.v1.SplitShardsResponse.store:type_name -> genpin.v1.Store
+	14, // 6: genpin.v1.StoreShards.store:type_name -> genpin.v1.Store
+	14, // 7: genpin.v1.ShardMove.store:type_name -> genpin.v1.Store
+	0,  // 8: genpin.v1.ShardMove.phase:type_name -> genpin.v1.ShardMovePhase
+	14, // 9: genpin.v1.HostStatus.store:type_name -> genpin.v1.Store
+	11, // 10: genpin.v1.Placement.hosts:type_name -> genpin.v1.Placement.HostsEntry
+	12, // 11: genpin.v1.Placement.added_hosts:type_name -> genpin.v1.Placement.AddedHostsEntry
+	13, // 12: genpin.v1.Placement.split_counts:type_name -> genpin.v1.Placement.SplitCountsEntry
+	14, // 13: genpin.v1.HostPlacement.store:type_name -> genpin.v1.Store
+	10, // 14: genpin.v1.Placement.HostsEntry.value:type_name -> genpin.v1.HostPlacement
+	10, // 15: genpin.v1.Placement.AddedHostsEntry.value:type_name -> genpin.v1.HostPlacement
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_placement_proto_init() }
@@ -949,6 +972,7 @@ func file_genpin_v1_placement_proto_init() {
 		return
 	}
 	file_genpin_v1_common_proto_init()
+	file_genpin_v1_condition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

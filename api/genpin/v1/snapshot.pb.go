@@ -113,9 +113,13 @@ func (x *NamedSnapshot) GetFailure() string {
 type NamedSnapshotList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ascending by name.
-	Snapshots     []*NamedSnapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Snapshots []*NamedSnapshot `protobuf:"bytes,1,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	// From format version 5 on, it increases with each CreateSnapshot and DeleteSnapshot.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Set only in the coordinators' log: ChangeCondition.request_id of the latest changes, oldest first.
+	RecentRequestIds []uint64 `protobuf:"fixed64,3,rep,packed,name=recent_request_ids,json=recentRequestIds,proto3" json:"recent_request_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NamedSnapshotList) Reset() {
@@ -155,13 +159,29 @@ func (x *NamedSnapshotList) GetSnapshots() []*NamedSnapshot {
 	return nil
 }
 
+func (x *NamedSnapshotList) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *NamedSnapshotList) GetRecentRequestIds() []uint64 {
+	if x != nil {
+		return x.RecentRequestIds
+	}
+	return nil
+}
+
 // CreateSnapshotRequest with the name and the generation of an existing snapshot sets its remaining time to ttl.
 type CreateSnapshotRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// That of a recent read.
-	LeaseToken    string               `protobuf:"bytes,2,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
-	Ttl           *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	LeaseToken string               `protobuf:"bytes,2,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
+	Ttl        *durationpb.Duration `protobuf:"bytes,3,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// On NamedSnapshotList.version.
+	Condition     *ChangeCondition `protobuf:"bytes,4,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +237,13 @@ func (x *CreateSnapshotRequest) GetTtl() *durationpb.Duration {
 	return nil
 }
 
+func (x *CreateSnapshotRequest) GetCondition() *ChangeCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 type ListSnapshotsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -254,8 +281,10 @@ func (*ListSnapshotsRequest) Descriptor() ([]byte, []int) {
 }
 
 type DeleteSnapshotRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// On NamedSnapshotList.version.
+	Condition     *ChangeCondition `protobuf:"bytes,2,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,11 +326,18 @@ func (x *DeleteSnapshotRequest) GetName() string {
 	return ""
 }
 
+func (x *DeleteSnapshotRequest) GetCondition() *ChangeCondition {
+	if x != nil {
+		return x.Condition
+	}
+	return nil
+}
+
 var File_genpin_v1_snapshot_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_snapshot_proto_rawDesc = "" +
 	"\n" +
-	"\x18genpin/v1/snapshot.proto\x12\tgenpin.v1\x1a\x1egoogle/protobuf/duration.proto\"\xe4\x01\n" +
+	"\x18genpin/v1/snapshot.proto\x12\tgenpin.v1\x1a\x19genpin/v1/condition.proto\x1a\x1egoogle/protobuf/duration.proto\"\xe4\x01\n" +
 	"\rNamedSnapshot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\n" +
@@ -311,17 +347,21 @@ const file_genpin_v1_snapshot_proto_rawDesc = "" +
 	"leaseToken\x127\n" +
 	"\tremaining\x18\x04 \x01(\v2\x19.google.protobuf.DurationR\tremaining\x12+\n" +
 	"\x03age\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03age\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"K\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\"\x93\x01\n" +
 	"\x11NamedSnapshotList\x126\n" +
-	"\tsnapshots\x18\x01 \x03(\v2\x18.genpin.v1.NamedSnapshotR\tsnapshots\"y\n" +
+	"\tsnapshots\x18\x01 \x03(\v2\x18.genpin.v1.NamedSnapshotR\tsnapshots\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12,\n" +
+	"\x12recent_request_ids\x18\x03 \x03(\x06R\x10recentRequestIds\"\xb3\x01\n" +
 	"\x15CreateSnapshotRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1f\n" +
 	"\vlease_token\x18\x02 \x01(\tR\n" +
 	"leaseToken\x12+\n" +
-	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\x16\n" +
-	"\x14ListSnapshotsRequest\"+\n" +
+	"\x03ttl\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x128\n" +
+	"\tcondition\x18\x04 \x01(\v2\x1a.genpin.v1.ChangeConditionR\tcondition\"\x16\n" +
+	"\x14ListSnapshotsRequest\"e\n" +
 	"\x15DeleteSnapshotRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04nameB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
+	"\x04name\x18\x01 \x01(\tR\x04name\x128\n" +
+	"\tcondition\x18\x02 \x01(\v2\x1a.genpin.v1.ChangeConditionR\tconditionB2Z0github.com/bilmora/genpin/api/genpin/v1;genpinv1b\x06proto3"
 
 var (
 	file_genpin_v1_snapshot_proto_rawDescOnce sync.Once
@@ -343,17 +383,20 @@ var file_genpin_v1_snapshot_proto_goTypes = []any{
 	(*ListSnapshotsRequest)(nil),  // 3: genpin.v1.ListSnapshotsRequest
 	(*DeleteSnapshotRequest)(nil), // 4: genpin.v1.DeleteSnapshotRequest
 	(*durationpb.Duration)(nil),   // 5: google.protobuf.Duration
+	(*ChangeCondition)(nil),       // 6: genpin.v1.ChangeCondition
 }
 var file_genpin_v1_snapshot_proto_depIdxs = []int32{
 	5, // 0: genpin.v1.NamedSnapshot.remaining:type_name -> google.protobuf.Duration
 	5, // 1: genpin.v1.NamedSnapshot.age:type_name -> google.protobuf.Duration
 	0, // 2: genpin.v1.NamedSnapshotList.snapshots:type_name -> genpin.v1.NamedSnapshot
 	5, // 3: genpin.v1.CreateSnapshotRequest.ttl:type_name -> google.protobuf.Duration
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: genpin.v1.CreateSnapshotRequest.condition:type_name -> genpin.v1.ChangeCondition
+	6, // 5: genpin.v1.DeleteSnapshotRequest.condition:type_name -> genpin.v1.ChangeCondition
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_snapshot_proto_init() }
@@ -361,6 +404,7 @@ func file_genpin_v1_snapshot_proto_init() {
 	if File_genpin_v1_snapshot_proto != nil {
 		return
 	}
+	file_genpin_v1_condition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

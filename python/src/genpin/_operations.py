@@ -292,6 +292,8 @@ class Cluster:
                 addition.vectors.add(name=vector.name, dimension=vector.dimension, metric=vector.metric, recall=recall)
         if addition.ByteSize() == 0:
             raise new_value_error("vector_name", vector_name, "the schema has no such vector")
+        # A delayed attempt then does not replace a later recall.
+        addition.base_generation = max(current.change_generations, default=0)
         return (yield from self._send_schema(addition))
 
     def _send_schema(self, schema: common_pb2.Schema) -> Operation[int]:

@@ -65,7 +65,7 @@ class Error(_message.Message):
     def __init__(self, code: _Optional[int] = ..., reason: _Optional[str] = ..., message: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ...) -> None: ...
 
 class Schema(_message.Message):
-    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "change_generations", "edge_types", "labels", "unique_keys", "vectors", "keywords", "reversible_edge_types")
+    __slots__ = ("version", "feature_groups", "documents", "filter_restrictions", "head_generation", "change_generations", "edge_types", "labels", "unique_keys", "vectors", "keywords", "reversible_edge_types", "base_generation")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     FEATURE_GROUPS_FIELD_NUMBER: _ClassVar[int]
     DOCUMENTS_FIELD_NUMBER: _ClassVar[int]
@@ -78,6 +78,7 @@ class Schema(_message.Message):
     VECTORS_FIELD_NUMBER: _ClassVar[int]
     KEYWORDS_FIELD_NUMBER: _ClassVar[int]
     REVERSIBLE_EDGE_TYPES_FIELD_NUMBER: _ClassVar[int]
+    BASE_GENERATION_FIELD_NUMBER: _ClassVar[int]
     version: int
     feature_groups: _containers.RepeatedCompositeFieldContainer[FeatureGroupSchema]
     documents: DocumentSchema
@@ -90,7 +91,8 @@ class Schema(_message.Message):
     vectors: _containers.RepeatedCompositeFieldContainer[VectorSchema]
     keywords: KeywordSchema
     reversible_edge_types: _containers.RepeatedCompositeFieldContainer[ReversibleEdgeType]
-    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., change_generations: _Optional[_Iterable[int]] = ..., edge_types: _Optional[_Iterable[_Union[EdgeTypeSchema, _Mapping]]] = ..., labels: _Optional[_Iterable[_Union[LabelSchema, _Mapping]]] = ..., unique_keys: _Optional[_Iterable[_Union[UniqueKeySchema, _Mapping]]] = ..., vectors: _Optional[_Iterable[_Union[VectorSchema, _Mapping]]] = ..., keywords: _Optional[_Union[KeywordSchema, _Mapping]] = ..., reversible_edge_types: _Optional[_Iterable[_Union[ReversibleEdgeType, _Mapping]]] = ...) -> None: ...
+    base_generation: int
+    def __init__(self, version: _Optional[int] = ..., feature_groups: _Optional[_Iterable[_Union[FeatureGroupSchema, _Mapping]]] = ..., documents: _Optional[_Union[DocumentSchema, _Mapping]] = ..., filter_restrictions: _Optional[_Iterable[_Union[FilterRestriction, _Mapping]]] = ..., head_generation: _Optional[int] = ..., change_generations: _Optional[_Iterable[int]] = ..., edge_types: _Optional[_Iterable[_Union[EdgeTypeSchema, _Mapping]]] = ..., labels: _Optional[_Iterable[_Union[LabelSchema, _Mapping]]] = ..., unique_keys: _Optional[_Iterable[_Union[UniqueKeySchema, _Mapping]]] = ..., vectors: _Optional[_Iterable[_Union[VectorSchema, _Mapping]]] = ..., keywords: _Optional[_Union[KeywordSchema, _Mapping]] = ..., reversible_edge_types: _Optional[_Iterable[_Union[ReversibleEdgeType, _Mapping]]] = ..., base_generation: _Optional[int] = ...) -> None: ...
 
 class KeywordSchema(_message.Message):
     __slots__ = ("first_generation",)
