@@ -36,10 +36,10 @@ func TestSchedules(t *testing.T) {
 			runSchedule(t, name, scheduletest.CasesBySchedule[name].AddOverrides(slowMachineTimes...))
 		})
 	}
+	// The clients of these take all the CPU time that they can get, which would starve other clusters.
 	t.Run("misbehaving-clients", func(t *testing.T) {
-		runSchedule(t, "misbehaving-clients", scheduletest.CasesBySchedule["misbehaving-clients"])
+		runScheduleUnder(t, &machineMutex, "misbehaving-clients", scheduletest.CasesBySchedule["misbehaving-clients"])
 	})
-	// The load of these rises until the machine is saturated, which would starve other clusters.
 	overload := scheduletest.CasesBySchedule["overload"]
 	t.Run("overload", func(t *testing.T) { runScheduleUnder(t, &machineMutex, "overload", overload) })
 	if !offheap.IsRaceEnabled {
