@@ -39,7 +39,7 @@ A request names reversed hops by number and keeps the type's name, so write sets
 - A type cannot be made irreversible again, and the backfill occupies the graph store's only one.
 - The sequencer's caps on a cut and on a backfill's history count an edge once, although a store gets it twice.
 - A mark whose target id is a surrogate is found only from its source.
-- A restore with `--keep-later-writes` skips the unarchived writes of one set. A backfill that ended after them is repeated, but
-  the reverse of a lost edge that it has already copied stays.
+- A restore with `--keep-later-writes` skips the unarchived writes of one set. A backfill that ended after them is repeated,
+  [without the chunks that followed them](bugs/bug-k1310-kept-writes-keep-decisions.md).
 - An interrupted shard is copied again from its start, because a checkpoint has no order of keys to resume in. That rewrites rows, so the history budget can
   pause it, and a long pause ends the transfer again. Not measured: the backfill of a graph whose shards come near that budget.

@@ -133,7 +133,7 @@ func newRestoreResult(clusterID string, manifest *outboxpb.RestoreManifest) rest
 		}
 	}
 	slices.SortFunc(result.Streams, func(a, b restoredStream) int { return cmp.Compare(a.Stream, b.Stream) })
-	for _, backfill := range manifest.SourceCut.Backfills {
+	for _, backfill := range slices.Concat(manifest.EarlierBackfills, manifest.SourceCut.Backfills) {
 		mayLackChunks := manifest.ConsistentGeneration != 0 && backfill.EndGeneration > manifest.ConsistentGeneration
 		// The restored cluster repeats its internal backfills by itself.
 		if (backfill.EndGeneration == 0 || mayLackChunks) && !backfill.IsInternal {

@@ -465,9 +465,11 @@ type RestoreManifest struct {
 	// Set if the restored generations after this one lack the unarchived writes of a set.
 	ConsistentGeneration uint64 `protobuf:"varint,8,opt,name=consistent_generation,json=consistentGeneration,proto3" json:"consistent_generation,omitempty"`
 	// Absent if the restore has everything that was archived.
-	Discarded     *DiscardedWrites `protobuf:"bytes,9,opt,name=discarded,proto3" json:"discarded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Discarded *DiscardedWrites `protobuf:"bytes,9,opt,name=discarded,proto3" json:"discarded,omitempty"`
+	// The backfills that ended after consistent_generation, and that a later one of their store has replaced in source_cut.
+	EarlierBackfills []*BackfillRecord `protobuf:"bytes,10,rep,name=earlier_backfills,json=earlierBackfills,proto3" json:"earlier_backfills,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RestoreManifest) Reset() {
@@ -559,6 +561,13 @@ func (x *RestoreManifest) GetConsistentGeneration() uint64 {
 func (x *RestoreManifest) GetDiscarded() *DiscardedWrites {
 	if x != nil {
 		return x.Discarded
+	}
+	return nil
+}
+
+func (x *RestoreManifest) GetEarlierBackfills() []*BackfillRecord {
+	if x != nil {
+		return x.EarlierBackfills
 	}
 	return nil
 }
@@ -718,7 +727,7 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"\x10PartitionStreams\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x121\n" +
-	"\astreams\x18\x03 \x03(\v2\x17.genpin.v1.StreamRecordR\astreams\"\xc7\x03\n" +
+	"\astreams\x18\x03 \x03(\v2\x17.genpin.v1.StreamRecordR\astreams\"\x8f\x04\n" +
 	"\x0fRestoreManifest\x12*\n" +
 	"\x11source_cluster_id\x18\x01 \x01(\tR\x0fsourceClusterId\x12-\n" +
 	"\n" +
@@ -731,7 +740,9 @@ const file_outbox_archive_proto_rawDesc = "" +
 	"\x0emax_generation\x18\x06 \x01(\x04R\rmaxGeneration\x12,\n" +
 	"\x12keeps_later_writes\x18\a \x01(\bR\x10keepsLaterWrites\x123\n" +
 	"\x15consistent_generation\x18\b \x01(\x04R\x14consistentGeneration\x128\n" +
-	"\tdiscarded\x18\t \x01(\v2\x1a.genpin.v1.DiscardedWritesR\tdiscarded\"\xd8\x02\n" +
+	"\tdiscarded\x18\t \x01(\v2\x1a.genpin.v1.DiscardedWritesR\tdiscarded\x12F\n" +
+	"\x11earlier_backfills\x18\n" +
+	" \x03(\v2\x19.genpin.v1.BackfillRecordR\x10earlierBackfills\"\xd8\x02\n" +
 	"\x0fDiscardedWrites\x12'\n" +
 	"\x0flast_generation\x18\x01 \x01(\x04R\x0elastGeneration\x12\x1f\n" +
 	"\vevent_count\x18\x02 \x01(\x04R\n" +
@@ -778,6 +789,7 @@ var file_outbox_archive_proto_goTypes = []any{
 	(*v1.Epoch)(nil),            // 12: genpin.v1.Epoch
 	(*Cut)(nil),                 // 13: genpin.v1.Cut
 	(*StreamRecord)(nil),        // 14: genpin.v1.StreamRecord
+	(*BackfillRecord)(nil),      // 15: genpin.v1.BackfillRecord
 }
 var file_outbox_archive_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.ArchiveSegment.generations:type_name -> genpin.v1.ArchivedGeneration
@@ -791,16 +803,17 @@ var file_outbox_archive_proto_depIdxs = []int32{
 	13, // 8: genpin.v1.RestoreManifest.genesis:type_name -> genpin.v1.Cut
 	7,  // 9: genpin.v1.RestoreManifest.partitions:type_name -> genpin.v1.PartitionStreams
 	9,  // 10: genpin.v1.RestoreManifest.discarded:type_name -> genpin.v1.DiscardedWrites
-	11, // 11: genpin.v1.DiscardedWrites.transaction_counts:type_name -> genpin.v1.DiscardedWrites.TransactionCountsEntry
-	0,  // 12: genpin.v1.BackupLocationService.CheckMarker:input_type -> genpin.v1.CheckMarkerRequest
-	2,  // 13: genpin.v1.BackupLocationService.WriteMarker:input_type -> genpin.v1.WriteMarkerRequest
-	1,  // 14: genpin.v1.BackupLocationService.CheckMarker:output_type -> genpin.v1.CheckMarkerResponse
-	3,  // 15: genpin.v1.BackupLocationService.WriteMarker:output_type -> genpin.v1.WriteMarkerResponse
-	14, // [14:16] is the sub-list for method output_type
-	12, // [12:14] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	15, // 11: genpin.v1.RestoreManifest.earlier_backfills:type_name -> genpin.v1.BackfillRecord
+	11, // 12: genpin.v1.DiscardedWrites.transaction_counts:type_name -> genpin.v1.DiscardedWrites.TransactionCountsEntry
+	0,  // 13: genpin.v1.BackupLocationService.CheckMarker:input_type -> genpin.v1.CheckMarkerRequest
+	2,  // 14: genpin.v1.BackupLocationService.WriteMarker:input_type -> genpin.v1.WriteMarkerRequest
+	1,  // 15: genpin.v1.BackupLocationService.CheckMarker:output_type -> genpin.v1.CheckMarkerResponse
+	3,  // 16: genpin.v1.BackupLocationService.WriteMarker:output_type -> genpin.v1.WriteMarkerResponse
+	15, // [15:17] is the sub-list for method output_type
+	13, // [13:15] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_outbox_archive_proto_init() }

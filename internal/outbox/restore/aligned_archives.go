@@ -141,7 +141,7 @@ func (a *alignedArchives) extendArchive(ctx context.Context, set, longest int, s
 	last := archive.GetLastCut(previous)
 	isDerivable := func(cut *outboxpb.Cut) bool {
 		if skipsWrites {
-			return set != 0 || !finishesIncompleteReplacement(last, cut)
+			return (set != 0 || !finishesIncompleteReplacement(last, cut)) && !switchesToIncompletelySweptSlot(last, cut)
 		}
 		return !a.hasSetAdvanced(set, last, cut)
 	}
@@ -188,6 +188,16 @@ func finishesIncompleteReplacement(archived, cut *outboxpb.Cut) bool {
 	after := sequencer.FindBackfill(cut, genpinv1.Store_STORE_FEATURE)
 	return after.GetReplacedGroup() != "" && after.Phase == genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED &&
 		(after.BeginGeneration != before.GetBeginGeneration() || after.AdmittedEventCount != before.AdmittedEventCount)
+}
+
+// switchesToIncompletelySweptSlot reports whether cut has replaced a feature group in a slot that was swept after archived, the
+// last cut of a set. That sweep has not deleted the rows that the skipped writes of the set had deleted.
+func switchesToIncompletelySweptSlot(archived, cut *outboxpb.Cut) bool {
+	return slices.ContainsFunc(cut.Schema.GetFeatureGroups(), func(group *genpinv1.FeatureGroupSchema) bool {
+		count := len(group.Replacements)
+		return count > 1 && group.Replacements[count-1].SwitchGeneration == cut.Generation &&
+			group.Replacements[count-2].SweepGeneration > archived.Generation
+	})
 }
 
 func (a *alignedArchives) hasSetAdvanced(set int, earlier, later *outboxpb.Cut) bool {

@@ -16,8 +16,8 @@ import (
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/outboxpb"
-	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -42,6 +42,8 @@ type copier struct {
 	partitions []*outboxpb.PartitionStreams
 	// usedNames has the backfill names of the copied cuts.
 	usedNames outboxpb.EndedNames
+	// laterBackfills has the backfills that have ended after a skipped write, in any order and with repetitions.
+	laterBackfills []*outboxpb.BackfillRecord
 }
 
 func (c *copier) run(ctx context.Context) (*outboxpb.RestoreManifest, error) {
@@ -77,9 +79,7 @@ func (c *copier) createManifest(ctx context.Context) (*outboxpb.RestoreManifest,
 	manifest.MaxGeneration = options.MaxGeneration
 	manifest.KeepsLaterWrites = options.KeepsLaterWrites
 	if c.plan.generation > c.archives.consistentGeneration {
-		manifest.ConsistentGeneration = c.archives.consistentGeneration
-		// A later backfill of reverse edges may lack chunks, or edges whose deletes are lost.
-		manifest.Genesis.Schema = schema.ReopenInternalBackfills(c.schema, manifest.ConsistentGeneration)
+		undoLaterDecisions(manifest, c.archives.consistentGeneration, c.laterBackfills)
 	}
 	storedNames, err := c.source.readBackfillNames(ctx)
 	if err != nil {
@@ -130,9 +130,13 @@ func (c *copier) copySegment(ctx context.Context, id segmentID) error {
 		}
 		c.recordFinalState(segment)
 	}
+	layout := entry.NewLayout(c.config)
 	for _, generation := range segment.Generations {
 		c.recordSchema(generation.Cut.Schema)
-		c.recordBackfillNames(generation.Cut)
+		c.recordBackfills(generation.Cut)
+		if generation.Cut.Generation > c.archives.consistentGeneration {
+			removeReverseEdgeChunks(generation, layout)
+		}
 		generation.Cut.HistoryId = c.historyID
 		generation.Cut.OpenGeneration = 0
 	}
@@ -158,12 +162,18 @@ func (c *copier) recordSchema(schema *genpinv1.Schema) {
 	}
 }
 
-// recordBackfillNames skips a cut that changes no store's control, because that has no new name.
-func (c *copier) recordBackfillNames(cut *outboxpb.Cut) {
+// recordBackfills skips a cut that changes no store's control, because no backfill begins or ends there.
+func (c *copier) recordBackfills(cut *outboxpb.Cut) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if len(cut.ChangedStores) > 0 {
-		c.usedNames = append(c.usedNames, outboxpb.ListUsedNames(cut)...)
+	if len(cut.ChangedStores) == 0 {
+		return
+	}
+	c.usedNames = append(c.usedNames, outboxpb.ListUsedNames(cut)...)
+	for _, backfill := range cut.Backfills {
+		if backfill.EndGeneration == cut.Generation && cut.Generation > c.archives.consistentGeneration {
+			c.laterBackfills = append(c.laterBackfills, proto.CloneOf(backfill))
+		}
 	}
 }
 

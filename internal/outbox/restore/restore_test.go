@@ -89,6 +89,11 @@ func (c *lostCluster) newCut(generation uint64) *outboxpb.Cut {
 
 // writeSegment archives the generations of set in (after, through].
 func (c *lostCluster) writeSegment(set int, after, through uint64) {
+	_, err := archive.WriteSegment(c.t.Context(), c.history.GetArchive(set), c.buildSegment(set, after, through))
+	require.NoError(c.t, err)
+}
+
+func (c *lostCluster) buildSegment(set int, after, through uint64) *outboxpb.ArchiveSegment {
 	list, err := (&genpinv1.MutationList{Mutations: []*genpinv1.Mutation{{Key: []byte("key")}}}).MarshalVT()
 	require.NoError(c.t, err)
 	segment := &outboxpb.ArchiveSegment{Set: uint32(set), AfterGeneration: after, Lineage: c.lineage.Truncate(through)}
@@ -104,8 +109,7 @@ func (c *lostCluster) writeSegment(set int, after, through uint64) {
 		}}
 		segment.Generations = append(segment.Generations, archived)
 	}
-	_, err = archive.WriteSegment(c.t.Context(), c.history.GetArchive(set), segment)
-	require.NoError(c.t, err)
+	return segment
 }
 
 // emptySnapshot is a shard without data.
