@@ -36,12 +36,14 @@ type snapshot struct {
 	connection *pgx.Conn
 	rows       pgx.Rows
 	cancel     context.CancelFunc
-	// previous is the version that was appended last.
+	// previous is the last version that no other has superseded at or below the floor.
 	previous storekit.Version
 }
 
 // OpenSnapshot implements storekit.Backend.
 func (b *Backend) OpenSnapshot(ctx context.Context) (storekit.Snapshot, error) {
+	// Only the writer knows the committed state. If the runtime refuses this snapshot as older, that check makes it reload.
+	defer b.hasFailedRead.Store(true)
 	connection, err := b.takeConnection(ctx, b.database.readers)
 	if err != nil {
 		return nil, b.classifyError(err)
@@ -83,9 +85,20 @@ func (s *snapshot) AppendChunk(buffer []byte, targetBytes int) ([]byte, bool, er
 			continue
 		}
 		version.Delete = version.Value == nil
-		buffer, s.previous = storekit.AppendVersion(buffer, version), version
+		// So is such a delete. A failover may have undone its collection, after which a round of erasure took it for done.
+		if s.previous = version; !version.Delete || version.Generation > getDeleteFloor(s.state) {
+			buffer = storekit.AppendVersion(buffer, version)
+		}
 	}
 	return buffer, false, nil
+}
+
+// getDeleteFloor returns the generation through which state needs no delete.
+func getDeleteFloor(state *genpinv1.ReplicaState) uint64 {
+	if begin := state.Control.GetBackfillGeneration(); begin != 0 {
+		return min(state.Floor, begin)
+	}
+	return state.Floor
 }
 
 func isSameRow(first, second storekit.Version) bool {

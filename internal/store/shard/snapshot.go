@@ -8,6 +8,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/checkpoint"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/storekit"
@@ -76,8 +77,14 @@ func (s *Shard) openSnapshotWith(
 	lifetime context.Context, open func(context.Context) (storekit.Snapshot, error),
 ) (*expiringSnapshot, error) {
 	ctx, timer := startProgressTimer(lifetime, storageTimeout)
+	committed := s.GetView()
 	inner, err := open(ctx)
 	if err != nil {
+		timer.close()
+		return nil, err
+	}
+	if err := s.checkSnapshotState(inner.GetState(), committed); err != nil {
+		inner.Close()
 		timer.close()
 		return nil, err
 	}
@@ -85,6 +92,18 @@ func (s *Shard) openSnapshotWith(
 	s.snapshotCount.Add(1)
 	context.AfterFunc(ctx, snapshot.releaseData)
 	return snapshot, nil
+}
+
+// checkSnapshotState refuses a snapshot that lacks a commit from before it was opened, as after the failover of a database.
+// So whatever lower bound a caller has checked against the view also holds for the data.
+func (s *Shard) checkSnapshotState(state *genpinv1.ReplicaState, committed *View) error {
+	isOlder := state.GetGeneration() < committed.Generation || state.GetFloor() < committed.Floor
+	if !isOlder && !IsOtherHistory(state.GetHistoryId(), committed.HistoryId) {
+		return nil
+	}
+	return apierror.New(apierror.StoreUnavailable,
+		"the data of replica %s has generation %d and floor %d of history %016x, but it has committed %d and %d of history %016x", s.node.Name,
+		state.GetGeneration(), state.GetFloor(), state.GetHistoryId(), committed.Generation, committed.Floor, committed.HistoryId)
 }
 
 // VisitVersions calls visit with each version of a snapshot and the snapshot's floor. The caller must cancel ctx and wait for the
