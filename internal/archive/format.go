@@ -21,6 +21,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/compression"
 	"github.com/bilmora/genpin/internal/entry"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/lineage"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
@@ -29,6 +30,9 @@ const (
 	segmentMagic = "GPARCH\x00\x02"
 	// incrementalMagic marks a segment without a stream table. Earlier releases refuse it, and would otherwise continue it with no streams.
 	incrementalMagic = "GPARCH\x00\x03"
+	// From format version 5 on, the magic of any segment is versionedMagicPrefix and the version of its last cut. So the restore of
+	// a release refuses a location with later formats, of backups too, because it begins with the newest segment.
+	versionedMagicPrefix = "GPARCH\x00"
 	// manifestMagic changes with format.Current, so that no node starts a restored cluster whose format it does not support.
 	manifestMagic = "GPREST\x00\x05"
 	// format4ManifestMagic is that of format versions 3 and 4.
@@ -106,7 +110,9 @@ type EncodedSegment struct {
 // EncodeSegment compresses segment.
 func EncodeSegment(segment *outboxpb.ArchiveSegment) (*EncodedSegment, error) {
 	magic := segmentMagic
-	if len(segment.Partitions) == 0 {
+	if version := GetLastCut(segment).GetFormatVersion(); version >= format.V5 {
+		magic = getVersionedMagic(version)
+	} else if len(segment.Partitions) == 0 {
 		magic = incrementalMagic
 	}
 	data, err := encodeObject(magic, segment)
@@ -114,6 +120,24 @@ func EncodeSegment(segment *outboxpb.ArchiveSegment) (*EncodedSegment, error) {
 		Key: IdentifySegment(segment), DecodedBytes: segment.SizeVT(), HasTable: len(segment.Partitions) > 0,
 		historyID: GetLastCut(segment).GetHistoryId(), data: data,
 	}, err
+}
+
+func getVersionedMagic(version uint32) string {
+	return versionedMagicPrefix + string([]byte{byte(version)})
+}
+
+// findSegmentMagic returns the magic of data if this release supports that, and otherwise the current one.
+func findSegmentMagic(data []byte) string {
+	earlier := []string{segmentMagic, incrementalMagic}
+	for version := format.V5; version < format.Current; version++ {
+		earlier = append(earlier, getVersionedMagic(version))
+	}
+	for _, magic := range earlier {
+		if bytes.HasPrefix(data, []byte(magic)) {
+			return magic
+		}
+	}
+	return getVersionedMagic(format.Current)
 }
 
 // WriteSegment stores segment durably and returns its key.
@@ -132,12 +156,8 @@ func ReadSegment(ctx context.Context, repository *backup.SegmentRepository, set 
 	if backup.IsNotFound(err) {
 		err = ErrDamaged
 	}
-	magic := segmentMagic
-	if bytes.HasPrefix(data, []byte(incrementalMagic)) {
-		magic = incrementalMagic
-	}
 	if err == nil {
-		err = decodeObject(magic, data, segment)
+		err = decodeObject(findSegmentMagic(data), data, segment)
 	}
 	found := IdentifySegment(segment)
 	foundHistoryID := GetLastCut(segment).GetHistoryId()
