@@ -62,7 +62,7 @@ objects; and every change of the writer would force a full backup.
 
 Instead an increment is an ordinary checkpoint of the keys that changed after its parent's generation. A restore reads the newest layer
 first, and skips the keys that it has seen. The engine finds those keys by the newest generation of each segment and root. To find deleted
-ones, it keeps one tombstone of a key until the backups have passed it, and records in the manifest what it has forgotten.
+ones, it keeps one tombstone of a key until the backups have passed it, and records in the manifest what it has forgotten. Each increment is [compared with the shard](checked-increments.md).
 
 One chain would let one damaged object lose both retained backups. So there are two, and each increment covers two intervals.
 

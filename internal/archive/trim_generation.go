@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -24,6 +25,9 @@ type backupSummary struct {
 	retentionGeneration uint64
 	// newestGeneration is the oldest of the shards' newest backups, among the shards that have one, or 0.
 	newestGeneration uint64
+	// restoreStart is where a restore begins in the archive: newestGeneration, or 0 if a shard has no backup. archiveStart is the
+	// archive's FindGaplessStart before the listing.
+	restoreStart, archiveStart uint64
 	// missingErr names a shard that lacks the backups which its host has reported, or is nil.
 	missingErr error
 }
@@ -58,9 +62,12 @@ func (a *Archive) MarkIfBackupsAreCurrent(head *outboxpb.Cut) error {
 func (a *Archive) summarizeBackups(
 	ctx context.Context, history *backup.History, headTrimGeneration uint64,
 ) (*backupSummary, error) {
-	summary := &backupSummary{trimGeneration: headTrimGeneration, retentionGeneration: headTrimGeneration}
 	_, path := a.getHead()
 	segments := a.GetSegments()
+	summary := &backupSummary{
+		trimGeneration: headTrimGeneration, retentionGeneration: headTrimGeneration,
+		restoreStart: math.MaxUint64, archiveStart: segments.FindGaplessStart(),
+	}
 	findArchivedGeneration := sync.OnceValues(func() (uint64, error) {
 		return history.FindArchivedGeneration(ctx, len(a.config.Outbox.Sets), path)
 	})
@@ -93,6 +100,7 @@ func (a *Archive) summarizeBackups(
 				newest = backups[0].Generation
 				summary.newestGeneration = min(cmp.Or(summary.newestGeneration, newest), newest)
 			}
+			summary.restoreStart = min(summary.restoreStart, newest)
 			if newest < headTrimGeneration {
 				summary.missingErr = fmt.Errorf(
 					"backup_url has no backup of %s store shard %d at or above generation %d, "+
@@ -151,6 +159,24 @@ func (a *Archive) GetBackupGeneration() uint64 { return a.getBackupSummary().new
 // CheckBackups returns an error if ConfirmTrimGeneration has found a shard without the backups that its host has
 // reported.
 func (a *Archive) CheckBackups() error { return a.getBackupSummary().missingErr }
+
+// MayHaveGap reports whether the archive lacks a generation after one of the newest backups that ConfirmTrimGeneration has listed.
+func (a *Archive) MayHaveGap() bool {
+	return a.GetSegments().FindGaplessStart() > a.getBackupSummary().restoreStart
+}
+
+// CheckGaps returns an error if the archive does not lead from each shard's newest backup to its end.
+func (a *Archive) CheckGaps() error { return a.getBackupSummary().checkGaps(a.GetSegments()) }
+
+func (s backupSummary) checkGaps(segments backup.Segments) error {
+	start := segments.FindGaplessStart()
+	// The writer may have removed the first segments for backups that are newer than s.
+	if start <= s.restoreStart || start == segments[0].After && s.archiveStart <= s.restoreStart {
+		return nil
+	}
+	return fmt.Errorf("the archive of backup_url lacks generation %d, and not every shard has a later backup yet; "+
+		"until the store hosts have written those, a restore loses the writes from there on", start)
+}
 
 // GetTrimGeneration returns the generation after which this node archives and delivers. That is the confirmed one, or
 // that of head until the node has listed the backups. head may be nil.

@@ -78,3 +78,12 @@ func TestOnlyCurrentBackupsStandForTheMarker(t *testing.T) {
 	writeBackup(1, 10)
 	require.NoError(t, tryToMark(10))
 }
+
+func TestGapIsAnErrorUntilEveryShardHasALaterBackup(t *testing.T) {
+	interrupted := backup.Segments{{After: 20, Through: 30}, {After: 50, Through: 60}}
+	require.ErrorContains(t, backupSummary{restoreStart: 25, archiveStart: 20}.checkGaps(interrupted), "lacks generation 50")
+	require.ErrorContains(t, backupSummary{restoreStart: 49, archiveStart: 50}.checkGaps(interrupted[1:]), "lacks generation 50")
+	require.NoError(t, backupSummary{restoreStart: 50, archiveStart: 50}.checkGaps(interrupted))
+	require.NoError(t, backupSummary{restoreStart: 25, archiveStart: 20}.checkGaps(interrupted[1:]), "the writer has trimmed since the listing")
+	require.NoError(t, backupSummary{}.checkGaps(nil))
+}

@@ -78,6 +78,18 @@ func (s Segments) FindGaplessEnd(trimGeneration uint64) uint64 {
 	return min(s.GetEnd(), max(first, s.FindChain(first).GetEnd()))
 }
 
+// FindGaplessStart returns the oldest generation from which s reaches its end, or 0 if s is empty.
+func (s Segments) FindGaplessStart() uint64 {
+	start := s.GetEnd()
+	for _, segment := range slices.Backward(s) {
+		if segment.Through < start {
+			break
+		}
+		start = min(start, segment.After)
+	}
+	return start
+}
+
 // FindDurableEnd returns the end of the chain after generation without its last segment, whose write may not have
 // returned yet, or 0.
 func (s Segments) FindDurableEnd(generation uint64) uint64 {
@@ -118,6 +130,19 @@ func (h *History) FindArchivedGeneration(ctx context.Context, setCount int, path
 		}
 	}
 	return archived, nil
+}
+
+// FindGaplessStart returns the oldest generation of the lineage path from which the archives of setCount outbox sets all reach
+// their ends. A restore from an older backup stops at a gap.
+func (h *History) FindGaplessStart(ctx context.Context, setCount int, path lineage.Lineage) (start uint64, _ error) {
+	for set := range setCount {
+		segments, err := h.GetArchive(set).ListSegments(ctx)
+		if err != nil {
+			return 0, err
+		}
+		start = max(start, segments.DropSkipped(path).FindGaplessStart())
+	}
+	return start, nil
 }
 
 // ListArchive returns the segments of one outbox set of a cluster, with or without the marker.
@@ -198,6 +223,9 @@ const (
 func ComputeStallTimeout(checkpointInterval time.Duration) time.Duration {
 	return max(stallIntervalFactor*ComputeArchiveInterval(checkpointInterval), MinStallTimeout)
 }
+
+// ListingIntervalFactor is the number of archive intervals between a node's listings of the archive.
+const ListingIntervalFactor = 5
 
 // ComputeArchiveInterval returns the time between the segments of a cluster that changes.
 func ComputeArchiveInterval(checkpointInterval time.Duration) time.Duration {

@@ -12,3 +12,14 @@ func TestGaplessEndIsTheFirstGapAfterTheTrimGeneration(t *testing.T) {
 		require.Equal(t, expected, segments.FindGaplessEnd(trimGeneration), "trim generation %d", trimGeneration)
 	}
 }
+
+func TestGaplessStartFollowsTheLastGap(t *testing.T) {
+	for expected, segments := range map[uint64]Segments{
+		0:  nil,
+		10: {{After: 10, Through: 20}, {After: 20, Through: 30}},
+		40: {{After: 10, Through: 20}, {After: 25, Through: 30}, {After: 40, Through: 50}, {After: 50, Through: 60}},
+		5:  {{After: 5, Through: 20}, {After: 25, Through: 30}, {After: 15, Through: 40}, {After: 35, Through: 40}},
+	} {
+		require.Equal(t, expected, segments.FindGaplessStart(), "%v", segments)
+	}
+}

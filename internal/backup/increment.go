@@ -2,7 +2,7 @@ package backup
 
 import (
 	"context"
-	"io"
+	"path"
 	"slices"
 	"strings"
 
@@ -14,11 +14,27 @@ import (
 const (
 	// parentSeparator follows the id in the name of an increment, and precedes the id of its parent.
 	parentSeparator = ".after-"
+	// checkedTag follows the random part of the id of an increment that was compared with its shard.
+	checkedTag = ".checked"
 	// A chain ends with maxIncrementCount increments, or once they have 1/maxIncrementDivisor of the size of its full backup.
 	// That bounds the time of a restore, the space, and for how long a replaced value stays in the backup location.
 	maxIncrementCount   = 6
 	maxIncrementDivisor = 2
 )
+
+// Increment describes a backup of the keys that have changed since another.
+type Increment struct {
+	// Parent is a result of SelectParent.
+	Parent Backup
+	// GetShardDigest returns the digest of all rows of the shard at the backup's generation. It must not depend on which keys count
+	// as changed. It is called after the backup was written.
+	GetShardDigest func() checkpoint.Digest
+}
+
+// HasUncheckedIncrement reports whether b is, or depends on, an increment of format version 4. Those can lack deleted keys.
+func (b Backup) HasUncheckedIncrement() bool {
+	return b.parent != nil && (!strings.Contains(path.Base(getID(b.name)), checkedTag) || b.parent.HasUncheckedIncrement())
+}
 
 // getID returns the GENERATION-RANDOM of a name, with its directory.
 func getID(name string) string {
@@ -82,7 +98,7 @@ func (r *Repository) SelectParent(ctx context.Context, backups []Backup) (Backup
 	parent := backups[RetainedCount-1]
 	keys := parent.listObjects()
 	isUnerased := r.parseErasedGeneration(parent.name) < r.erasedGeneration
-	if isUnerased || len(keys) > maxIncrementCount || isNeededBy(keys[len(keys)-1], backups[:1]) {
+	if isUnerased || parent.HasUncheckedIncrement() || len(keys) > maxIncrementCount || isNeededBy(keys[len(keys)-1], backups[:1]) {
 		return Backup{}, nil
 	}
 	var incrementBytes, fullBytes int64
@@ -98,15 +114,4 @@ func (r *Repository) SelectParent(ctx context.Context, backups []Backup) (Backup
 		return Backup{}, nil
 	}
 	return parent, nil
-}
-
-// openChain returns the checkpoint that an increment and its ancestors stand for.
-func (r *Repository) openChain(ctx context.Context, increment Backup) io.ReadCloser {
-	var layers []checkpoint.Layer
-	for _, key := range increment.listObjects() {
-		layers = append(layers, func() (io.ReadCloser, error) { return r.openCheckpoint(ctx, key) })
-	}
-	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(checkpoint.Merge(ctx, writer, r.shard, layers)) }()
-	return reader
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,13 +59,24 @@ func (w *chainWriter) changeKeys(keyCount int) (isIncrement bool) {
 		}
 		w.versions[key] = storekit.Version{Mutation: mutation, Generation: w.generation}
 	}
-	backups := w.listBackups()
-	parent, err := w.repository.SelectParent(w.t.Context(), backups)
+	parent, err := w.repository.SelectParent(w.t.Context(), w.listBackups())
 	require.NoError(w.t, err)
+	require.NoError(w.t, w.writeBackup(parent))
+	return parent.Generation != 0
+}
+
+func (w *chainWriter) writeBackup(parent Backup) error {
+	var increment *Increment
+	if parent.Generation != 0 {
+		w.afterGeneration = 0
+		allKeys, _, _ := w.AppendChunk(nil, 0)
+		digester := checkpoint.NewDigester(testShard, w.GetState())
+		require.NoError(w.t, digester.AddChunk(allKeys))
+		increment = &Increment{Parent: parent, GetShardDigest: digester.GetDigest}
+	}
 	w.afterGeneration = parent.Generation
 	write := func(output io.Writer) error { return checkpoint.Write(w.t.Context(), output, testShard, w, nil) }
-	require.NoError(w.t, w.repository.WriteIncrement(w.t.Context(), w.generation, parent, append(backups, Backup{})[0], write, func() {}))
-	return parent.Generation != 0
+	return w.repository.WriteIncrement(w.t.Context(), w.generation, increment, append(w.listBackups(), Backup{})[0], write, func() {})
 }
 
 func (w *chainWriter) readBackup(backup Backup) (map[string]storekit.Version, error) {
@@ -138,5 +150,54 @@ func TestLossOfAnAncestorLeavesTheOtherBackup(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, w.versions, actual)
 		require.False(t, w.changeKeys(3))
+	})
+}
+
+func TestIncrementThatDoesNotRestoreTheShardIsRefused(t *testing.T) {
+	for name, hideChange := range map[string]func(versions map[string]storekit.Version){
+		"deleted key": func(versions map[string]storekit.Version) { delete(versions, "key50") },
+		"added key": func(versions map[string]storekit.Version) {
+			versions["new"] = storekit.Version{Mutation: storekit.Mutation{Key: []byte("new")}, Generation: 1}
+		},
+		"replaced row": func(versions map[string]storekit.Version) {
+			versions["key50"] = storekit.Version{Mutation: versions["key50"].Mutation, Generation: 2}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runForEachChain(t, func(t *testing.T, w *chainWriter) {
+				backups := w.listBackups()
+				w.generation++
+				hideChange(w.versions)
+				require.ErrorIs(t, w.writeBackup(backups[0]), storekit.ErrCorrupt)
+				require.Equal(t, backups, w.listBackups())
+				_, objectCount := listGenerations(t, w.repository)
+				require.Equal(t, 2*RetainedCount, objectCount)
+			})
+		})
+	}
+}
+
+func TestUncheckedIncrementRestoresButIsNoParent(t *testing.T) {
+	runForEachChain(t, func(t *testing.T, w *chainWriter) {
+		for range 4 {
+			require.True(t, w.changeKeys(3))
+		}
+		require.False(t, slices.ContainsFunc(w.listBackups(), Backup.HasUncheckedIncrement))
+		keys, err := w.repository.listKeys(t.Context())
+		require.NoError(t, err)
+		for _, key := range keys {
+			if format4Key := strings.ReplaceAll(key, checkedTag, ""); format4Key != key {
+				data, err := w.repository.readObject(t.Context(), key)
+				require.NoError(t, errors.Join(err, w.repository.writeBytes(t.Context(), format4Key, data), w.repository.removeObject(t.Context(), key)))
+			}
+		}
+		actual, err := w.readBackup(w.listBackups()[0])
+		require.NoError(t, err)
+		require.Equal(t, w.versions, actual)
+		for range RetainedCount {
+			require.True(t, w.listBackups()[1].HasUncheckedIncrement())
+			require.False(t, w.changeKeys(3))
+		}
+		require.True(t, w.changeKeys(3))
 	})
 }

@@ -2,9 +2,10 @@
 // records of its history.
 //
 // A backup is the object CLUSTER/STORE-SHARD/HISTORY/GENERATION-RANDOM.checkpoint. An increment has only the keys that have
-// changed since its parent, another backup, and is called GENERATION-RANDOM.after-PARENT.checkpoint. Invariants:
+// changed since its parent, another backup, and is called GENERATION-RANDOM.checked.after-PARENT.checkpoint. Invariants:
 //   - A backup counts only once its .verified marker exists, which is written after the backup is durable and has
 //     been read back completely. The ancestors of an increment lose their markers, and stay for as long as it does.
+//   - An increment gets its marker only if it and its ancestors have the rows of the shard (checkpoint.Digest).
 //   - No object is ever overwritten, and a verified backup is removed only if two are newer, so several
 //     writers can work at once. One whose write fails removes all unverified objects, which may fail another's attempt.
 package backup
@@ -15,15 +16,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
-
-	"gocloud.dev/blob"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -100,17 +98,31 @@ func (r *Repository) parseGeneration(name string) (generation uint64, isValid bo
 // A read that fails with EIO also wraps storekit.ErrCorrupt.
 func (r *Repository) OpenBackup(ctx context.Context, backup Backup) (io.ReadCloser, error) {
 	if backup.parent != nil {
-		return r.getOwner(backup).openChain(ctx, backup), nil
+		r = r.getOwner(backup)
 	}
-	return r.openCheckpoint(ctx, backup.name+checkpointSuffix)
+	return r.openBackupWith(ctx, backup, r.openObject)
 }
 
-func (r *Repository) openCheckpoint(ctx context.Context, key string) (io.ReadCloser, error) {
-	input, err := r.openObject(ctx, key)
-	if err != nil {
-		return nil, err
+// openBackupWith is OpenBackup with the objects that open returns. An increment must be one of r's own shard.
+func (r *Repository) openBackupWith(
+	ctx context.Context, backup Backup, open func(ctx context.Context, key string) (io.ReadCloser, error),
+) (io.ReadCloser, error) {
+	var layers []checkpoint.Layer
+	for _, key := range backup.listObjects() {
+		layers = append(layers, func() (io.ReadCloser, error) {
+			input, err := open(ctx, key)
+			if err != nil {
+				return nil, err
+			}
+			return backupReader{input}, nil
+		})
 	}
-	return backupReader{input}, nil
+	if len(layers) == 1 {
+		return layers[0]()
+	}
+	reader, writer := io.Pipe()
+	go func() { writer.CloseWithError(checkpoint.Merge(ctx, writer, r.shard, layers)) }()
+	return reader, nil
 }
 
 type backupReader struct{ io.ReadCloser }
@@ -128,17 +140,21 @@ func (r backupReader) Read(buffer []byte) (int, error) {
 // It keeps previous, the newest backup that the caller has listed, because the outbox's archive may reach neither this one nor
 // that of a concurrent writer. onProgress is called for every chunk that is verified.
 func (r *Repository) WriteBackup(ctx context.Context, generation uint64, previous Backup, write func(io.Writer) error, onProgress func()) error {
-	return r.WriteIncrement(ctx, generation, Backup{}, previous, write, onProgress)
+	return r.WriteIncrement(ctx, generation, nil, previous, write, onProgress)
 }
 
-// WriteIncrement is WriteBackup of the keys that have changed since parent, a result of SelectParent.
+// WriteIncrement is WriteBackup of the keys that have changed since the parent of increment, or of all if that is nil.
+// The error wraps storekit.ErrCorrupt, or IsNotFound holds, if the increment and its ancestors do not restore the shard.
 func (r *Repository) WriteIncrement(
-	ctx context.Context, generation uint64, parent, previous Backup, write func(io.Writer) error, onProgress func(),
+	ctx context.Context, generation uint64, increment *Increment, previous Backup, write func(io.Writer) error, onProgress func(),
 ) error {
 	backup := Backup{Generation: generation, name: fmt.Sprintf("%s%020d-%016x", r.prefix, generation, rand.Uint64())}
-	backup.name += formatErasedGeneration(r.erasedGeneration)
-	if parent.name != "" {
-		backup.name += parentSeparator + strings.TrimPrefix(getID(parent.name), r.prefix)
+	if increment == nil {
+		backup.name += formatErasedGeneration(r.erasedGeneration)
+	} else {
+		backup.parent = &increment.Parent
+		parentID := strings.TrimPrefix(getID(backup.parent.name), r.prefix)
+		backup.name += checkedTag + formatErasedGeneration(r.erasedGeneration) + parentSeparator + parentID
 	}
 	if err := r.recordSplit(ctx); err != nil {
 		return err
@@ -149,7 +165,11 @@ func (r *Repository) WriteIncrement(
 	if err := r.writeObject(ctx, backup.name+checkpointSuffix, streamedUpload, write); err != nil {
 		return errors.Join(err, r.removeUnverifiedObjects(ctx))
 	}
-	if err := r.runCall(ctx, func() error { return r.verifyBackup(ctx, backup, onProgress) }); err != nil {
+	digest, err := callLocation(ctx, r.directory, func() (checkpoint.Digest, error) { return r.verifyBackup(ctx, backup, onProgress) })
+	if err == nil && increment != nil {
+		err = checkDigest(digest, increment.GetShardDigest())
+	}
+	if err != nil {
 		return errors.Join(fmt.Errorf("verify %s: %w", backup.name, err), r.removeObject(ctx, backup.name+checkpointSuffix))
 	}
 	if err := r.writeBytes(ctx, backup.name+verifiedSuffix, nil); err != nil {
@@ -164,46 +184,6 @@ func (r *Repository) freeRemovedBackups(ctx context.Context) error {
 		reclaim.FreeRemovedFiles(filepath.Join(r.directory, r.bucketPrefix+r.prefix))
 		return nil
 	})
-}
-
-func (r *Repository) verifyBackup(ctx context.Context, backup Backup, onProgress func()) error {
-	var file *os.File
-	input, err := r.bucket.NewReader(ctx, backup.name+checkpointSuffix, &blob.ReaderOptions{BeforeRead: func(convert func(any) bool) error {
-		convert(&file)
-		return nil
-	}})
-	if err != nil {
-		return err
-	}
-	defer input.Close()
-	reader, err := checkpoint.NewReader(input, r.shard)
-	if err != nil {
-		return err
-	}
-	if reader.State.Generation != backup.Generation {
-		return fmt.Errorf("the generation is %d, expected %d", reader.State.Generation, backup.Generation)
-	}
-	var pacer checkpoint.Pacer
-	var evictor reclaim.Evictor
-	for offset := int64(0); ctx.Err() == nil; {
-		pacer.Pause()
-		chunk, err := reader.ReadChunk()
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil {
-			err = storekit.VisitVersions(chunk, func(storekit.Version) error { return nil })
-		}
-		if err != nil {
-			return err
-		}
-		if offset += int64(len(chunk)); file != nil {
-			evictor.Advance(file.Fd(), offset)
-		}
-		reportProgress(ctx)
-		onProgress()
-	}
-	return ctx.Err()
 }
 
 // removeUnverifiedObjects removes what writers that crashed have left behind. That may take the space which the

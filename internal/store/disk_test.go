@@ -351,7 +351,7 @@ func TestBackupHasOnlyTheChangesAndRestores(t *testing.T) {
 				}
 				f.AppendGeneration(storetest.Generation{
 					Live:          putKeys(keyCount),
-					ChangeControl: func(control *genpinv1.StoreControl, _ uint64) { control.FormatVersion = format.V4 },
+					ChangeControl: func(control *genpinv1.StoreControl, _ uint64) { control.FormatVersion = format.V5 },
 				})
 				f.first.startProcess()
 				require.Len(t, f.first.measureBackups(), 2)

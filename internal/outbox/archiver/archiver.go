@@ -31,12 +31,8 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-const (
-	// The archive is listed and trimmed once in listingIntervalFactor archive intervals.
-	listingIntervalFactor = 5
-	// writerCheckTimeout is how long a node waits for a candidate writer to report that it serves.
-	writerCheckTimeout = 250 * time.Millisecond
-)
+// writerCheckTimeout is how long a node waits for a candidate writer to report that it serves.
+const writerCheckTimeout = 250 * time.Millisecond
 
 // Partition is this node's member of a live partition.
 type Partition struct {
@@ -97,8 +93,11 @@ func New(config Config) *Archiver {
 	return a
 }
 
-// CheckLocation returns the error of this node's latest listing of the archive, such as backup.ErrUnmarked.
-func (a *Archiver) CheckLocation() error { return *a.locationErr.Load() }
+// CheckLocation returns the error of this node's latest listing of the archive, such as backup.ErrUnmarked, or one for a
+// gap at which a restore would stop.
+func (a *Archiver) CheckLocation() error {
+	return cmp.Or(*a.locationErr.Load(), a.config.Archive.CheckGaps())
+}
 
 // WriteSegments extends the archive, whenever this node is the writer, until ctx ends.
 func (a *Archiver) WriteSegments(ctx context.Context) error {
@@ -126,7 +125,7 @@ func (a *Archiver) updateArchive(ctx context.Context) error {
 		return nil
 	}
 	isSelected := a.isSelectedWriter(ctx)
-	isListingDue := time.Since(a.listingTime) >= listingIntervalFactor*a.interval || isSelected && !a.isWriter.Load()
+	isListingDue := time.Since(a.listingTime) >= backup.ListingIntervalFactor*a.interval || isSelected && !a.isWriter.Load()
 	if isListingDue {
 		if err := a.listArchive(head, available); err != nil {
 			a.isWriter.Store(false)

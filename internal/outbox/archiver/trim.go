@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -17,7 +18,7 @@ const backupListingFactor = 30
 func (a *Archiver) RemoveSegments(ctx context.Context) error {
 	setArchive := a.config.Archive
 	var listingTime time.Time
-	interval := listingIntervalFactor * a.interval
+	interval := backup.ListingIntervalFactor * a.interval
 	return wait.Repeat(ctx, a.config.Node.Logger, interval, "cannot trim the archive", func() error {
 		head := a.config.Cuts.GetHeadCut()
 		if head == nil || !a.needsBackupListing(head, time.Since(listingTime)) {
@@ -46,7 +47,7 @@ func (a *Archiver) needsBackupListing(head *outboxpb.Cut, age time.Duration) boo
 	isUnconfirmed := head.TrimGeneration != a.config.Archive.GetConfirmedTrimGeneration()
 	isOutdated := head.TrimGeneration > 0 && age >= backupListingFactor*a.interval
 	// A removal needs a new listing, because a backup may have been deleted since the previous one.
-	return isUnconfirmed || isOutdated || a.findRemovalEnd() != 0
+	return isUnconfirmed || isOutdated || a.findRemovalEnd() != 0 || a.config.Archive.MayHaveGap()
 }
 
 // findRemovalEnd returns the generation before which this node should remove segments, or 0 if there are none.

@@ -6,11 +6,15 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/checkpoint"
+	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/storekit"
 )
 
 // FailpointBackupUpload precedes the upload of a backup, whose snapshot is open.
@@ -47,6 +51,24 @@ type backupSchedule struct {
 	wasWriter     bool
 	// wasClosed is set if the previous check found the cluster in its initial load.
 	wasClosed bool
+	// retained has the newest backups of the latest listing, those of the shard's ancestors included. archiveStart is a result of
+	// findArchiveStart from before that listing.
+	retained     []backup.Backup
+	archiveStart uint64
+	// nextReplacementTime keeps the attempts to replace one of retained apart.
+	nextReplacementTime time.Time
+}
+
+// needsReplacement reports whether a backup of current would displace one from which a restore loses data: one before a gap of the
+// archive, or an unchecked increment.
+func (s *backupSchedule) needsReplacement(current *View) bool {
+	var oldestGeneration uint64
+	if len(s.retained) > 0 {
+		oldestGeneration = s.retained[len(s.retained)-1].Generation
+	}
+	isBeforeGap := oldestGeneration < s.archiveStart && s.archiveStart <= current.Generation
+	// Until format version 5, a host of the earlier release may write another, and an idle shard has no later generation.
+	return isBeforeGap || current.Control.GetFormatVersion() >= format.V5 && slices.ContainsFunc(s.retained, backup.Backup.HasUncheckedIncrement)
 }
 
 func (s *backupSchedule) isDue(interval time.Duration) bool {
@@ -85,7 +107,7 @@ func (s *Shard) GetBackupBytes() uint64 {
 func (s *Shard) GetBackupFailureCount() uint64 { return s.backupFailureCount.Load() }
 
 // UpdateBackups writes a backup if one is due and the coordinator has made this replica the shard's backup writer.
-// hostBytes is the sum of GetBackupBytes on the host. Calls must not be concurrent.
+// hostBytes is the sum of GetBackupBytes on the host. Calls for the shards of a host must not be concurrent.
 func (s *Shard) UpdateBackups(hostBytes uint64) {
 	schedule := &s.backupSchedule
 	current := s.GetView()
@@ -97,21 +119,24 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 		s.backupGeneration.Store(0)
 		s.erasure.backupsGeneration.Store(0)
 		s.backupFailureCount.Store(0)
-		schedule.inheritedTime = time.Time{}
+		schedule.inheritedTime, schedule.retained, schedule.archiveStart = time.Time{}, nil, 0
 		if s.GetDirective(current.HistoryId) != nil && current.Generation > 0 {
 			s.rememberChanges(nil, 0)
 		}
 		return
 	}
+	s.observeArchive(current)
 	interval := computeBackupInterval(hostBytes, s.node.Config.Checkpoint.Interval)
 	// A shard that has not changed is due too, because only a listing shows whether its backups still exist.
-	isDue := schedule.isDue(interval) || s.isErasureBackupDue(current)
+	isDue := schedule.isDue(interval) || s.isErasureBackupDue(current) ||
+		schedule.needsReplacement(current) && !time.Now().Before(schedule.nextReplacementTime)
 	// A new writer first reports the backups that exist.
 	if !isDue && wasWriter && !s.needsErasureListing() {
 		return
 	}
 	s.erasure.listedGeneration = s.erasure.dueGeneration.Load()
 	if isDue {
+		schedule.nextReplacementTime = time.Now().Add(s.getListingInterval())
 		schedule.attemptedAt, schedule.inheritedTime = time.Now(), time.Time{}
 		schedule.jitter = 1 - maxBackupJitter*rand.Float64()
 	}
@@ -120,6 +145,7 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 	} else if current.Lifetime.Err() == nil {
 		s.backupFailureCount.Add(1)
 		schedule.jitter = min(schedule.jitter, backupRetryFraction)
+		schedule.nextReplacementTime = schedule.attemptedAt.Add(time.Duration(backupRetryFraction * float64(interval)))
 		s.environment.Backups.WithLabelValues("failure").Inc()
 		s.logger.Warn("backup failed", "error", err)
 	}
@@ -161,7 +187,7 @@ func (s *Shard) removeReplacedBackups(current *View, repository *backup.Reposito
 	return repository.RemoveReplacedBackups(ctx, len(s.node.Config.Outbox.Sets), current.GetLineage())
 }
 
-// listBackups omits the backups of generations that the replica's lineage has skipped, and records the second-newest.
+// listBackups omits the backups of generations that the replica's lineage has skipped, and records the newest ones.
 func (s *Shard) listBackups(ctx context.Context, repository *backup.Repository) ([]backup.Backup, error) {
 	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
 	defer cancel()
@@ -169,7 +195,15 @@ func (s *Shard) listBackups(ctx context.Context, repository *backup.Repository) 
 	if err != nil {
 		return nil, err
 	}
-	backups = backup.DropSkipped(backups, s.GetView().GetLineage())
+	usable := backups
+	if s.ID.SplitCount > 0 {
+		if usable, err = repository.ListUsableBackups(ctx); err != nil {
+			return nil, err
+		}
+	}
+	path := s.GetView().GetLineage()
+	backups, usable = backup.DropSkipped(backups, path), backup.DropSkipped(usable, path)
+	s.backupSchedule.retained = usable[:min(len(usable), backup.RetainedCount)]
 	var secondNewest uint64
 	if len(backups) >= backup.RetainedCount {
 		secondNewest = backups[backup.RetainedCount-1].Generation
@@ -213,15 +247,33 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	if canReplace, err := s.canReplaceBackup(current, history, previous); err != nil || !canReplace {
 		return err
 	}
-	startedAt := time.Now()
 	repository.SetErasedGeneration(s.getErasedGeneration(current))
-	snapshot, parent, err := s.openBackupSnapshot(current, repository, backups)
+	parent, err := s.selectParent(current, repository, backups)
+	if err != nil {
+		return err
+	}
+	err = s.writeBackup(current, repository, parent, previous)
+	if parent.Generation == 0 {
+		return err
+	}
+	if errors.Is(err, storekit.ErrCorrupt) || backup.IsNotFound(err) {
+		s.logger.Error("an increment does not restore the shard; writing a full backup", "parent_generation", parent.Generation, "error", err)
+	} else if !errors.Is(err, mvcc.ErrChangesForgotten) {
+		return err
+	}
+	return s.writeBackup(current, repository, backup.Backup{}, previous)
+}
+
+// writeBackup writes an increment of parent, or a full backup if that is zero. previous is the newest backup.
+func (s *Shard) writeBackup(current *View, repository *backup.Repository, parent, previous backup.Backup) error {
+	startedAt := time.Now()
+	snapshot, increment, err := s.openBackupSnapshot(current, parent)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
 	uploadContext := backup.WithTransferProgress(snapshot.ctx, snapshot.timer.extend)
-	err = repository.WriteIncrement(uploadContext, snapshot.state.Generation, parent, previous, func(output io.Writer) error {
+	err = repository.WriteIncrement(uploadContext, snapshot.state.Generation, increment, previous, func(output io.Writer) error {
 		defer snapshot.finishReading()
 		s.node.Faults.Reach(FailpointBackupUpload)
 		return checkpoint.Write(snapshot.ctx, output, s.Identity, snapshot, &checkpoint.Pacer{})
@@ -232,7 +284,8 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	s.environment.Backups.WithLabelValues("success").Inc()
 	s.logger.Info("wrote backup", "generation", snapshot.state.Generation, "parent_generation", parent.Generation,
 		"duration", time.Since(startedAt))
-	if backups, err = s.listBackups(snapshot.ctx, repository); err != nil {
+	backups, err := s.listBackups(snapshot.ctx, repository)
+	if err != nil {
 		return err
 	}
 	s.rememberChanges(backups, snapshot.state.Generation)

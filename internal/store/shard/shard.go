@@ -46,6 +46,8 @@ type Environment struct {
 	Restores, Backups *prometheus.CounterVec
 
 	erasureScanMutex wait.Mutex
+	// archive belongs to the caller of UpdateBackups.
+	archive archiveMonitor
 }
 
 // View is an immutable description of what can be read.
