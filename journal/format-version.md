@@ -27,3 +27,8 @@ connections of outdated callers and refuses new ones.
 
 **Limit.** The clients no longer probe for `a358601`. A new client's producer can fence its successor on an outbox that runs
 only that release, so servers are upgraded before clients.
+
+## Version 5
+
+The raise to version 4 polled the nodes of the cluster file. From version 4 on, members can change while the file stays, so a removed node would have blocked the raise to 5 for good.
+The poll now asks the current members, and the file's hosts. `TestFormat4OpensWholeFromDirectoriesAndBackups` has a removed gateway for that.

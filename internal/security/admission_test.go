@@ -4,6 +4,7 @@ import (
 	"context"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,22 @@ func TestOnlyALostRightEndsACall(t *testing.T) {
 			require.Equal(t, test.isEnding, disconnected.Err() != nil, name)
 		})
 	}
+}
+
+// K1420
+func TestRaisedRateAppliesToAWaitingAppend(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		token := Token{Name: "team", Secret: "secret", Scopes: []Scope{ScopeAppend}, EventsPerSecond: 1}
+		authorizer := NewAuthorizer([]Token{token}, prometheus.NewRegistry())
+		admission, err := authorizer.Authorize(ScopeAppend, nil, "Bearer secret")
+		require.NoError(t, err)
+		require.NoError(t, admission.grant.AdmitWrite(t.Context(), Write{EventCount: 3600}))
+		startTime := time.Now()
+		time.AfterFunc(time.Minute, func() {
+			token.EventsPerSecond = 1_000_000
+			authorizer.setTokens([]Token{token})
+		})
+		require.NoError(t, admission.grant.AdmitWrite(t.Context(), Write{EventCount: 1}))
+		require.WithinRange(t, time.Now(), startTime.Add(time.Minute), startTime.Add(time.Minute+2*TokenPollInterval))
+	})
 }

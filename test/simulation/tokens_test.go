@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -199,25 +198,5 @@ func TestTokenIsLimitedToItsRates(t *testing.T) {
 			require.NoError(e.T, err)
 		}
 		require.InDelta(e.T, seconds, time.Since(startTime).Seconds(), 1.5)
-	})
-}
-
-// K1420
-func TestRaisedRateAppliesToAWaitingAppend(t *testing.T) {
-	runTeamTest(t, "events_per_second: 1", func(e teamTest) {
-		producer, err := e.team.OpenProducer(e.T.Context(), "churn")
-		require.NoError(e.T, err)
-		events := e.parseEvents(newGroupRows("own", 0).formatEvents()...)
-		_, err = producer.Append(e.T.Context(), slices.Repeat(events, 3600), nil)
-		require.NoError(e.T, err)
-		ctx, cancel := context.WithTimeout(e.T.Context(), 10*security.TokenPollInterval)
-		defer cancel()
-		appended := make(chan error, 1)
-		go func() {
-			_, err := producer.Append(ctx, events, nil)
-			appended <- err
-		}()
-		e.setTeamEntry("events_per_second: 1000000")
-		require.NoError(e.T, <-appended)
 	})
 }

@@ -16,7 +16,7 @@ import (
 // In release 1f8b8a7, two members pair while the third is silent: each ignores the third until the other releases it.
 func TestUpgradeOfAPairedMemberReleasesItsPartner(t *testing.T) {
 	t.Parallel()
-	previous := buildRelease(t, previousReleaseCommit)
+	previous := buildRelease(t, format3ReleaseCommit)
 	installedPath := filepath.Join(t.TempDir(), "genpin")
 	installBinary(t, installedPath, previous.binary)
 	config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: 3, PartitionCount: 1})

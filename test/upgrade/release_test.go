@@ -18,8 +18,9 @@ import (
 )
 
 const (
-	firstReleaseCommit    = "a358601"
-	previousReleaseCommit = "1f8b8a7"
+	firstReleaseCommit   = "a358601"
+	format3ReleaseCommit = "1f8b8a7"
+	format4ReleaseCommit = "d64f3d93"
 
 	waitTimeout  = 8 * time.Minute
 	pollInterval = 20 * time.Millisecond

@@ -33,18 +33,25 @@ const lastNodeName = "graph-1-1"
 
 // upgrade is the operator of one cluster.
 type upgrade struct {
-	t            *testing.T
-	ctx          context.Context
-	step         *bench.Step
-	release      release
-	applications []*application
+	t       *testing.T
+	ctx     context.Context
+	step    *bench.Step
+	release release
+	// formatVersion is that of release.
+	formatVersion uint32
+	applications  []*application
 	// leaseToken and sessionToken were issued by the release, when the probe node had revision 1.
 	leaseToken, sessionToken string
 	revision                 int
 }
 
 func TestRollingUpgradeUnderLoad(t *testing.T) {
-	previous := buildRelease(t, previousReleaseCommit)
+	t.Run(format3ReleaseCommit, func(t *testing.T) { testRollingUpgrade(t, format3ReleaseCommit, format.V3) })
+	t.Run(format4ReleaseCommit, func(t *testing.T) { testRollingUpgrade(t, format4ReleaseCommit, format.V4) })
+}
+
+func testRollingUpgrade(t *testing.T, commit string, formatVersion uint32) {
+	previous := buildRelease(t, commit)
 	applicationCommands := newApplicationCommands(t, previous)
 	directory := t.TempDir()
 	installedBinary := filepath.Join(directory, "genpin")
@@ -64,7 +71,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	options.Fault = func(ctx context.Context, step *bench.Step) error {
 		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 		defer cancel()
-		u := &upgrade{t: t, ctx: ctx, step: step, release: previous}
+		u := &upgrade{t: t, ctx: ctx, step: step, release: previous, formatVersion: formatVersion}
 		u.sessionToken = u.writeProbe()
 		u.leaseToken = u.readProbe(1, "--session", u.sessionToken)
 		for name, command := range applicationCommands {
@@ -100,7 +107,7 @@ func (u *upgrade) upgradeNodes() {
 		if spec.Name != lastNodeName {
 			u.upgradeNode(spec)
 		}
-		if index == 0 {
+		if index == 0 && u.formatVersion < format.V4 {
 			u.checkEarlyUseIsRefused(spec)
 		}
 		isRoleMixed := index == 0 || nodes[index-1].Role != spec.Role
@@ -158,13 +165,16 @@ func (u *upgrade) checkUpgradeWaitsForLastNode() {
 	waitForBlocker := func(cause string) {
 		waitUntil(u.t, "status names only "+lastNodeName, func() bool {
 			status := getStatusText(u.t, u.step.Supervisor)
-			require.Regexp(u.t, `format version +3; 5 once every node is upgraded`, status)
+			require.Regexp(u.t, fmt.Sprintf(`format version +%d; %d once every node is upgraded`, u.formatVersion, format.Current), status)
 			return strings.Count(status, "upgrade waits for") == 1 && strings.Contains(status, lastNodeName+": "+cause)
 		})
 	}
 	waitForBlocker("runs an earlier release")
 	require.NoError(u.t, u.step.Supervisor.Stop(lastNodeName))
 	waitForBlocker("does not answer")
+	if u.formatVersion >= format.V4 {
+		return
+	}
 	require.Equal(u.t, apierror.UpgradeIncomplete, apierror.GetReason(u.declareEdgeTypes()))
 	_, err := u.step.Client.DropFromSchema(u.ctx, &genpinv1.DropFromSchemaRequest{FeatureGroups: []string{"go_application"}})
 	require.Equal(u.t, apierror.UpgradeIncomplete, apierror.GetReason(err))
@@ -184,7 +194,8 @@ func (u *upgrade) declareEdgeTypes() error {
 func (u *upgrade) checkNewFeatures() {
 	require.NoError(u.t, u.declareEdgeTypes())
 	u.waitForLeader("the epoch of the raise is published", func(leader *genpinv1.CoordinatorStatus) bool {
-		return lineage.GetEpoch(leader.GetPublication().GetPublishedGeneration()) == 1
+		epoch := lineage.GetEpoch(leader.GetPublication().GetPublishedGeneration())
+		return epoch == 1 || u.formatVersion >= format.V4
 	})
 	request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "probe", EdgeTypes: []string{"undeclared"}}}
 	waitUntil(u.t, "an undeclared edge type is refused", func() bool {
@@ -250,19 +261,28 @@ func (u *upgrade) moveToHosts() {
 	require.Regexp(u.t, `graph-a +graph +0-1 .*\ngraph-b +graph +0-1 `, getStatusText(u.t, processes))
 }
 
-// checkDowngradeIsRefused runs the release on upgraded Raft logs, which it would misread.
+// checkDowngradeIsRefused runs the release on upgraded Raft logs and segments, which it would misread.
 func (u *upgrade) checkDowngradeIsRefused() {
 	processes := u.step.Supervisor
-	for name, version := range map[string]string{"outbox-0": "2", "coordinator-0": "3"} {
-		require.NoError(u.t, processes.Stop(name))
+	versionByName := map[string]string{"outbox-0": "2", "coordinator-0": "3"}
+	if u.formatVersion == format.V4 {
+		versionByName = map[string]string{"outbox-0": "4", "coordinator-0": "4", "feature-0-0": "4"}
+	}
+	for name, version := range versionByName {
+		isRunning := processes.GetPID(name) != 0
+		if isRunning {
+			require.NoError(u.t, processes.Stop(name))
+		}
 		ctx, cancel := context.WithTimeout(u.ctx, time.Minute)
 		output, err := exec.CommandContext(ctx, u.release.binary, string(processes.Config.FindNode(name).Role), "--config", processes.GetConfigPath(), "--name", name).CombinedOutput()
 		cancel()
 		require.Error(u.t, err)
 		require.Contains(u.t, string(output), fmt.Sprintf(`format_version is "5" on disk, expected %q`, version))
-		require.NoError(u.t, processes.Start(name))
-		require.NoError(u.t, processes.WaitUntilServing(u.ctx, name))
-		u.waitForPublication()
+		if isRunning {
+			require.NoError(u.t, processes.Start(name))
+			require.NoError(u.t, processes.WaitUntilServing(u.ctx, name))
+			u.waitForPublication()
+		}
 	}
 }
 

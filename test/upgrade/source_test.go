@@ -24,7 +24,7 @@ import (
 func TestStreamOfTheReleaseCountsForAllDataUntilItDeclaresAWriteSet(t *testing.T) {
 	t.Parallel()
 	installedPath := filepath.Join(t.TempDir(), "genpin")
-	installBinary(t, installedPath, buildRelease(t, previousReleaseCommit).binary)
+	installBinary(t, installedPath, buildRelease(t, format3ReleaseCommit).binary)
 	config := nodetest.NewConfig(t, cluster.Shape{OutboxNodeCount: 3, CoordinatorCount: 3, PartitionCount: 1})
 	processes := clustertest.Start(t, config, supervisor.Options{Binary: installedPath})
 	genpin, err := client.New(client.Options{Gateways: cluster.ListAddresses(config.Gateways)})

@@ -37,7 +37,7 @@ func TestStoredDataOpensWhole(t *testing.T) {
 	for _, test := range []struct {
 		commit string
 		engine cluster.Engine
-	}{{firstReleaseCommit, "memory"}, {previousReleaseCommit, "memory"}, {previousReleaseCommit, "pebble"}} {
+	}{{firstReleaseCommit, "memory"}, {format3ReleaseCommit, "memory"}, {format3ReleaseCommit, "pebble"}} {
 		commit := test.commit
 		t.Run(fmt.Sprint(commit, "/", test.engine), func(t *testing.T) {
 			t.Parallel()
@@ -192,8 +192,8 @@ func (c *storedCluster) checkBackfills(ended, open *genpinv1.BackfillState) {
 func (c *storedCluster) checkReleasedHostIsRefused(installedPath, commit string) {
 	const name = "feature-0-0"
 	expected := map[string]string{
-		firstReleaseCommit:    "runs a release before 1f8b8a7",
-		previousReleaseCommit: "supports format version 3, but the cluster has format version",
+		firstReleaseCommit:   "runs a release before 1f8b8a7",
+		format3ReleaseCommit: "supports format version 3, but the cluster has format version",
 	}[commit]
 	replaceHost := func(binary string) {
 		require.NoError(c.t, c.processes.Kill(name))
