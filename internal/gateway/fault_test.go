@@ -260,6 +260,25 @@ func TestDeadlineNamesSilentShard(t *testing.T) {
 	})
 }
 
+func TestReadOfAShardWithExcludedReplicasNamesTheirSilence(t *testing.T) {
+	nodetest.Simulate(t, func(t *testing.T) {
+		f := newFixture(t)
+		request := parseRequest(`{"documents": {"vector": [1, 0]}}`)
+		f.requireRead(request)
+		f.setPaused(true, "document-1-0", "document-1-1")
+		// The first read meets the silence. The second begins after the gateway has excluded both replicas.
+		for range 2 {
+			_, err := f.read(request)
+			requireError(t, err, apierror.StoreUnavailable, apierror.KeyStore, "document", apierror.KeyShard, "1")
+			require.Regexp(t, `replica document-1-[01]: no answer for 2s`, err.Error())
+			time.Sleep(500 * time.Millisecond)
+		}
+		f.setPaused(false, "document-1-0")
+		time.Sleep(500 * time.Millisecond)
+		f.requireRead(request)
+	})
+}
+
 func TestPausedReplicaIsCoveredBySiblingThatCatchesUp(t *testing.T) {
 	nodetest.Simulate(t, func(t *testing.T) {
 		f := newFixture(t)

@@ -212,7 +212,7 @@ func (r *Router[T]) continueQuery(q *query[T]) {
 		r.rerouteQuery(q)
 		return
 	}
-	failure := q.describeFailure(cmp.Or(q.linkFailure, errNoReplica))
+	failure := q.describeFailure(cmp.Or(q.linkFailure, q.group.findHostFailure(), errNoReplica))
 	failure.MayRecover = !isFinal(failure.Err) && q.group.recordFailure(r.now)
 	r.getStore(q.group.store).outages.recordFailure(q.shard, failure, r.now)
 	r.handler.HandleFailure(q.tag, failure)
@@ -220,6 +220,16 @@ func (r *Router[T]) continueQuery(q *query[T]) {
 		q.retryDelay = min(max(2*q.retryDelay, minRetryDelay), maxRetryDelay)
 		r.scheduleRetry(q, q.retryDelay)
 	}
+}
+
+// findHostFailure returns why the link to some replica has ended, or nil.
+func (g *group[T]) findHostFailure() error {
+	for _, p := range g.replicas {
+		if p.host.failure != nil {
+			return p.host.failure
+		}
+	}
+	return nil
 }
 
 // isFinal reports whether no replica will ever answer a query that all have refused with err.
