@@ -22,8 +22,10 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/clustertest"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
+	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/testlog"
 	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/test/simulation"
 )
 
 const (
@@ -39,18 +41,33 @@ const (
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestGrowthFailsNoRead(t *testing.T) {
+	t.Run("simulated", func(t *testing.T) {
+		simulation.RunOnPlatform(t, 1, func(t *testing.T, platform *simulation.Platform) {
+			checkGrowth(t, bench.Options{Platform: platform, DataDirectory: platform.Directory, Seed: testlog.DrawSeed(t)})
+		})
+	})
+	// With the race detector the load needs several cores, and a gateway that lacks them must refuse reads.
+	if !offheap.IsRaceEnabled {
+		t.Run("processes", func(t *testing.T) {
+			checkGrowth(t, bench.Options{Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Seed: testlog.DrawSeed(t)})
+		})
+	}
+}
+
+// checkGrowth needs Seed, DataDirectory, and Binary or Platform in options.
+func checkGrowth(t *testing.T, options bench.Options) {
 	p, err := profile.Load("smoke", "warm_up=500ms", "read_mix.timeout=1m", "customer_count=2000", "document_count=500",
 		"large_account_count=1", "shape.graph_shard_count=2", "shape.replica_count=1")
 	require.NoError(t, err)
-	options := bench.Options{
-		Profile: p, Duration: time.Second, Binary: clustertest.GetBinary(t), DataDirectory: t.TempDir(), Seed: testlog.DrawSeed(t), Logger: testlog.NewLogger(t),
-		// The added replicas write backups there until the test ends.
-		KeepsData: true,
-	}
+	options.Profile = p
+	options.Duration = time.Second
+	options.Logger = testlog.NewLogger(t)
+	// The added replicas write backups there until the test ends.
+	options.KeepsData = true
 	options.Fault = func(ctx context.Context, step *bench.Step) error {
 		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 		defer cancel()
-		grown := newGrownSupervisor(t, step)
+		grown := newGrownSupervisor(t, step, options.Binary)
 		for _, names := range [][2]string{{addedReplica, replacedReplica}, {movedReplica + "-moved", movedReplica}} {
 			if err := replaceReplica(ctx, step, grown, names[0], names[1]); err != nil {
 				return err
@@ -66,7 +83,7 @@ func TestGrowthFailsNoRead(t *testing.T) {
 }
 
 // newGrownSupervisor writes the changed cluster file. It starts no node.
-func newGrownSupervisor(t *testing.T, step *bench.Step) *supervisor.Supervisor {
+func newGrownSupervisor(t *testing.T, step *bench.Step, binary string) *supervisor.Supervisor {
 	config, err := cluster.Load(step.Supervisor.GetConfigPath())
 	require.NoError(t, err)
 	gateway, added, moved := &cluster.Node{Name: addedGateway}, &cluster.Node{Name: addedReplica}, config.FindNode(movedReplica)
@@ -74,7 +91,9 @@ func newGrownSupervisor(t *testing.T, step *bench.Step) *supervisor.Supervisor {
 	moved.Name += "-moved"
 	config.Gateways = append(config.Gateways, gateway)
 	config.Stores.Feature.Replicas = append(config.Stores.Feature.Replicas, added)
-	require.NoError(t, config.AssignPorts([]*cluster.Node{gateway, added, moved}))
+	for _, spec := range []*cluster.Node{gateway, added, moved} {
+		require.NoError(t, step.Supervisor.Platform.AddMachine(config, spec))
+	}
 	t.Cleanup(config.ReleasePorts)
 	directory := t.TempDir()
 	path := filepath.Join(directory, supervisor.ConfigFileName)
@@ -82,7 +101,10 @@ func newGrownSupervisor(t *testing.T, step *bench.Step) *supervisor.Supervisor {
 	require.NoError(t, config.Save(path))
 	config, err = cluster.Load(path)
 	require.NoError(t, err)
-	return clustertest.NewSupervisor(t, config, supervisor.Options{Directory: directory, ConfigPath: path})
+	grown, err := supervisor.New(config, supervisor.Options{Platform: step.Supervisor.Platform, Binary: binary, Directory: directory, ConfigPath: path})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, grown.Close()) })
+	return grown
 }
 
 // replaceReplica starts newName, stops oldName once all shards of newName are in sync, and waits for a later publication.
@@ -117,7 +139,7 @@ func readThroughNewGateway(ctx context.Context, step *bench.Step, grown *supervi
 	if err := errors.Join(grown.Start(addedGateway), grown.WaitUntilServing(ctx, addedGateway)); err != nil {
 		return err
 	}
-	newClient, err := client.New(client.Options{Gateways: []string{grown.Config.FindNode(addedGateway).Address}})
+	newClient, err := client.New(client.Options{Gateways: []string{grown.Config.FindNode(addedGateway).Address}, Dial: grown.Platform.Dial})
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/bilmora/genpin/internal/cli"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/test/simulation"
 )
 
 const endLine = "\n" + `{"end":true}` + "\n"
@@ -189,15 +191,22 @@ func TestBackfillLoadsALineAtTheLimitAfterAnother(t *testing.T) {
 	require.Contains(t, c.runCommand(input+endLine, "backfill", "--store", "graph", "--name", "nodes", "-"), fmt.Sprint(limits.MaxEventsPerRequest+1))
 }
 
+// The test is simulated, because converting the rows takes most of a minute of CPU time with the race detector.
 func TestAtomicAppendSplitsSparseRowsOfAWideGroup(t *testing.T) {
-	c := startCluster(t, cluster.Shape{}, func(config *cluster.Config) { config.InitialLoad = true })
-	const columnCount = 10_000
-	group := &genpinv1.FeatureGroupSchema{Name: "g"}
-	for index := range columnCount {
-		group.Columns = append(group.Columns, &genpinv1.Column{Name: fmt.Sprint("c", index), Type: genpinv1.ColumnType_COLUMN_TYPE_BOOL})
-	}
-	_, err := c.client.ExtendSchema(c.ctx, &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{group}})
-	require.NoError(t, err)
-	line := fmt.Sprintf(`{"put_features": {"entity_id": "e", "group": "g", "values": {"c%d": true}}}`+"\n", columnCount-1)
-	require.Regexp(t, `events +21000\n`, c.runCommand(strings.Repeat(line, 21_000)+endLine, "append", "--atomic"))
+	options := simulation.Options{Shape: cluster.Shape{GatewayCount: 1}, Configure: func(config *cluster.Config) { config.InitialLoad = true }}
+	simulation.Run(t, options, func(c *simulation.Cluster) {
+		startTime := time.Now()
+		const columnCount = 10_000
+		group := &genpinv1.FeatureGroupSchema{Name: "g"}
+		for index := range columnCount {
+			group.Columns = append(group.Columns, &genpinv1.Column{Name: fmt.Sprint("c", index), Type: genpinv1.ColumnType_COLUMN_TYPE_BOOL})
+		}
+		_, err := c.Client.ExtendSchema(c.T.Context(), &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{group}})
+		require.NoError(c.T, err)
+		line := fmt.Sprintf(`{"put_features": {"entity_id": "e", "group": "g", "values": {"c%d": true}}}`+"\n", columnCount-1)
+		output, err := c.RunCommand("append --atomic", strings.Repeat(line, 21_000)+endLine)
+		require.NoError(c.T, err)
+		require.Regexp(c.T, `events +21000\n`, output)
+		require.Less(c.T, time.Since(startTime), testTimeout)
+	})
 }
