@@ -22,7 +22,7 @@ import (
 const (
 	setCount          = 2
 	heartbeatInterval = 50 * time.Millisecond
-	waitTimeout       = 2 * time.Minute
+	waitTimeout       = 40 * time.Second
 	pollInterval      = 2 * time.Millisecond
 )
 
