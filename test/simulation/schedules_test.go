@@ -14,13 +14,8 @@ import (
 	"github.com/bilmora/genpin/test/simulation"
 )
 
-var (
-	// realSchedules are about CPU time and memory, which the simulation does not model. test/faults runs them.
-	realSchedules = []string{"overload", "misbehaving-clients"}
-	// perShardSchedules run a second time, with one process for each shard replica.
-	perShardSchedules = []string{"shard-outage", "restart-all", "random"}
-	perShardShape     = []string{"shape.feature_shards_per_host=1", "shape.graph_shards_per_host=1", "shape.document_shards_per_host=1"}
-)
+// realSchedules are about CPU time and memory, which the simulation does not model. test/faults runs them.
+var realSchedules = []string{"overload", "misbehaving-clients"}
 
 // TestSchedules runs the built-in schedules of genpin-bench, with its load and its checker.
 func TestSchedules(t *testing.T) {
@@ -31,8 +26,8 @@ func TestSchedules(t *testing.T) {
 		if !slices.Contains(realSchedules, name) {
 			t.Run(name, func(t *testing.T) { runSchedule(t, name, selected) })
 		}
-		if slices.Contains(perShardSchedules, name) {
-			t.Run(name+"-per-shard", func(t *testing.T) { runSchedule(t, name, selected.AddOverrides(perShardShape...)) })
+		if slices.Contains(scheduletest.PerShardSchedules, name) {
+			t.Run(name+"-per-shard", func(t *testing.T) { runSchedule(t, name, selected.AddOverrides(scheduletest.PerShardShape...)) })
 		}
 	}
 }

@@ -35,6 +35,12 @@ var (
 	shortLeases = []string{"cluster_settings.lease_ttl=3s", "cluster_settings.grant_window=1s", "cluster_settings.margin=1s"}
 )
 
+var (
+	// PerShardSchedules run a second time with the overrides PerShardShape, which give each shard replica its own process.
+	PerShardSchedules = []string{"shard-outage", "restart-all", "random"}
+	PerShardShape     = []string{"shape.feature_shards_per_host=1", "shape.graph_shards_per_host=1", "shape.document_shards_per_host=1"}
+)
+
 // Case is how a test runs one schedule.
 type Case struct {
 	// Profile defaults to smoke.
