@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/coordinator"
@@ -70,7 +71,7 @@ func newRoleCommand(role role) *cobra.Command {
 				node.TuneRuntime(config, spec)
 				go scaleProcessors(command.Context(), spec)
 			}
-			return node.RunProcess(command.Context(), config, name, options, role.run)
+			return node.RunProcess(command.Context(), config, name, options, backup.NewViewRecord(config), role.run)
 		},
 	}
 	flags := command.Flags()

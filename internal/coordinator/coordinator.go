@@ -63,6 +63,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		Name: n.Name, Members: n.GetOwnView(), FS: n.FS, Directory: n.Directory, Logger: n.Logger,
 		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, FailsOverQuickly: true,
 		Timing: n.Timing, GetReach: c.getReach, OnMembers: n.MergeOwnView, AreChangesEnabled: n.CanChangeMembers,
+		IsViewConfirmed: n.AreViewsConfirmed,
 	})
 	if err != nil {
 		return err

@@ -208,6 +208,12 @@ func (v View) FindRemoved(name string) Member {
 	return findMember(v.removed, func(member Member) bool { return member.Name == name })
 }
 
+// IsFormerID reports whether id has belonged to a member that has left. It is false for one that a later version adds.
+func (v View) IsFormerID(id ID) bool {
+	// removed lacks a member whose name was added again.
+	return v.FindByID(id).ID == 0 && (id <= v.lastID || v.GetName(id) != "")
+}
+
 // GetName returns the name of a present or former member, or "".
 func (v View) GetName(id ID) string {
 	return findMember(slices.Concat(v.members, v.removed), func(member Member) bool { return member.ID == id }).Name

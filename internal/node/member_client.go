@@ -41,35 +41,35 @@ func (d *Dialer) dialMembership(name string) (membershippb.MembershipServiceClie
 // ExchangeViews makes this process and the named node each learn the other's newer views. A node of release 1f8b8a7
 // has none.
 func (d *Dialer) ExchangeViews(ctx context.Context, name string) error {
-	err := d.exchangeViews(ctx, name, false)
-	if status.Code(err) == codes.Unimplemented {
-		return nil
-	}
+	_, err := d.exchangeViews(ctx, name, false)
 	return err
 }
 
-// exchangeViews lets the called node wait for a change if mayWait is set.
-func (d *Dialer) exchangeViews(ctx context.Context, name string, mayWait bool) error {
+// exchangeViews lets the called node wait for a change if mayWait is set. It reports that node's AreViewsConfirmed.
+func (d *Dialer) exchangeViews(ctx context.Context, name string, mayWait bool) (areConfirmed bool, _ error) {
 	service, err := d.dialMembership(name)
 	if err != nil {
-		return err
+		return false, err
 	}
 	response, err := service.ExchangeViews(ctx, &membershippb.ExchangeViewsRequest{Versions: d.GetMembers().ListVersions(), MayWait: mayWait})
 	if err != nil {
-		return err
+		if status.Code(err) == codes.Unimplemented {
+			return true, nil
+		}
+		return false, err
 	}
 	// An outbox node or coordinator knows the history from the sequencer's leader itself.
 	if !d.isRaftMember() {
 		d.ObserveHistory(response.HistoryId)
 	}
 	if err := d.mergeViews(response.Newer); err != nil {
-		return err
+		return false, err
 	}
 	members := d.GetMembers()
 	if newer := members.EncodeNewerViews(response.Versions); len(newer.Views) > 0 {
 		_, err = service.ExchangeViews(ctx, &membershippb.ExchangeViewsRequest{Versions: members.ListVersions(), Newer: newer})
 	}
-	return err
+	return !response.AreViewsUnconfirmed, err
 }
 
 // RefreshMembers asks every known outbox node, coordinator and gateway, the nodes at addresses, and those that

@@ -20,8 +20,6 @@ const (
 	// viewWaitDuration is how long ExchangeViews waits for a change. The caller then asks another member, in case this
 	// one is cut off from its group.
 	viewWaitDuration = 2 * time.Second
-	// firstViewsTimeout delays the start of a node that reaches no member of the other role.
-	firstViewsTimeout = 500 * time.Millisecond
 	// viewsFileName has the committed views, which a node needs to find its peers after a restart of all.
 	viewsFileName = "members"
 )
@@ -44,7 +42,7 @@ func (d *Dialer) followView(ctx context.Context, viewIndex int) {
 		due := wait.AfterAligned(viewWaitDuration / 2)
 		if len(peers) > 0 {
 			callContext, cancel := context.WithTimeout(ctx, viewWaitDuration+memberCallTimeout)
-			err := d.exchangeViews(callContext, peers[index%len(peers)], true)
+			_, err := d.exchangeViews(callContext, peers[index%len(peers)], true)
 			cancel()
 			hasChanged := !slices.Equal(before.ListVersions(), d.GetMembers().ListVersions())
 			if failureCount++; hasChanged || err != nil && failureCount < len(peers) {
@@ -80,26 +78,6 @@ func (n *Node) fetchViewsFromHosts(ctx context.Context) {
 func (d *Dialer) isRaftMember() bool {
 	caller := d.config.FindNode(d.callerName)
 	return caller != nil && caller.Role.HasRaftGroups()
-}
-
-// fetchFirstViews returns once a member of the other role has answered, or none can. The disks of this node and its
-// peers may all be from before their group grew.
-func (n *Node) fetchFirstViews(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, firstViewsTimeout)
-	defer cancel()
-	others := n.GetMembers().Coordinators
-	if n.Spec.Role == cluster.RoleCoordinator {
-		others = n.GetMembers().OutboxSets[0]
-	}
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for _, name := range others.ListNames() {
-		calls.Go(func() {
-			if n.ExchangeViews(ctx, name) == nil {
-				cancel()
-			}
-		})
-	}
 }
 
 func (n *Node) getViewsPath() string {
@@ -151,6 +129,9 @@ func (n *Node) maintainViews(ctx context.Context) {
 	defer tasks.Wait()
 	if n.Directory != "" {
 		tasks.Go(func() { n.storeViews(ctx) })
+	}
+	if n.viewRecord != nil && n.isInOutboxSetZero() {
+		tasks.Go(func() { n.recordViews(ctx) })
 	}
 	tasks.Go(func() { n.fetchViewsFromHosts(ctx) })
 	n.followViews(ctx)

@@ -56,6 +56,8 @@ func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
 	}
+	// The confirmation applies to the views that are loaded after it.
+	areViewsConfirmed := s.node.AreViewsConfirmed()
 	members, changed := s.node.WatchMembers()
 	if request.MayWait && slices.Equal(members.ListVersions(), request.Versions) {
 		select {
@@ -67,6 +69,7 @@ func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb
 	}
 	return &membershippb.ExchangeViewsResponse{
 		HistoryId: s.node.observedHistoryID.Load(), Versions: members.ListVersions(), Newer: members.EncodeNewerViews(request.Versions),
+		AreViewsUnconfirmed: !areViewsConfirmed,
 	}, nil
 }
 

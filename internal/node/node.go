@@ -8,8 +8,8 @@
 //
 // GetMembers has the newest views that the node knows (package membership). They start as those of the cluster file.
 // An outbox node or coordinator learns its own group's from the log. Every node keeps a call open to one member of each
-// group, which returns at a change, and stores the result. A wrong or outdated view costs only availability: a Raft group
-// takes its voters from its log, and a gateway from the leader's answer.
+// group, which returns at a change, and stores the result. A Raft group takes its voters from its log, and a gateway
+// from the leader's answer. Only a cold start depends on the view: see AreViewsConfirmed.
 package node
 
 import (
@@ -104,6 +104,10 @@ type Node struct {
 	impairment     atomic.Pointer[error]
 	directoryLock  io.Closer
 	memberService  memberService
+	// viewRecord is that of RunProcess, or nil.
+	viewRecord ViewRecord
+	// areViewsUnconfirmed is set from the start of an outbox node or coordinator until confirmViews has succeeded.
+	areViewsUnconfirmed atomic.Bool
 
 	layoutRefusalLog rate.Sometimes
 }

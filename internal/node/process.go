@@ -14,13 +14,14 @@ import (
 //
 // An outbox node or coordinator runs its role only while it is a member. If it is removed, or learns that it has another
 // id than its cluster file implies, the role stops, and a new Node takes over.
-func RunProcess(ctx context.Context, config *cluster.Config, name string, options Options, run RunFunc) error {
+func RunProcess(ctx context.Context, config *cluster.Config, name string, options Options, record ViewRecord, run RunFunc) error {
 	var observedHistoryID uint64
 	for {
 		n, err := New(config, name, options)
 		if err != nil {
 			return err
 		}
+		n.viewRecord = record
 		n.ObserveHistory(observedHistoryID)
 		isOutdated := false
 		err = n.Run(ctx, func(ctx context.Context, n *Node) (err error) {
@@ -54,6 +55,7 @@ func (n *Node) runWhileMember(ctx context.Context, isJoining bool, run RunFunc) 
 	var watching sync.WaitGroup
 	defer watching.Wait()
 	defer cancel()
+	watching.Go(func() { n.confirmViews(ctx) })
 	watching.Go(func() {
 		defer cancel()
 		for _, changed := n.WatchMembers(); !hasChanged() && wait.Receive(ctx, changed) == nil; {

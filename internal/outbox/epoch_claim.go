@@ -14,9 +14,9 @@ import (
 
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/backup"
-	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/lineage"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/token"
@@ -162,13 +162,17 @@ func (c *epochClaimer) callMember(
 ) (*outboxpb.ClaimEpochResponse, error) {
 	n := c.groups.sequencer.node
 	if member == n.Name {
-		return claimEpoch(ctx, n.Config, request)
+		return claimEpoch(ctx, n, request)
 	}
 	connection, err := n.Dial(member)
 	if err != nil {
 		return nil, err
 	}
-	return outboxpb.NewOutboxPeerServiceClient(connection).ClaimEpoch(ctx, request)
+	response, err := outboxpb.NewOutboxPeerServiceClient(connection).ClaimEpoch(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return response, n.ExchangeViews(ctx, member)
 }
 
 // describeFailures returns OutboxStatus.archive_error.
@@ -184,7 +188,12 @@ func (c *epochClaimer) describeFailures() string {
 }
 
 // claimEpoch reads this node's backup location, and claims the next epoch there unless the archive is ahead of the head.
-func claimEpoch(ctx context.Context, config *cluster.Config, request *outboxpb.ClaimEpochRequest) (*outboxpb.ClaimEpochResponse, error) {
+// It also adopts the recorded views, which end the leadership of disks from before the set grew.
+func claimEpoch(ctx context.Context, n *node.Node, request *outboxpb.ClaimEpochRequest) (*outboxpb.ClaimEpochResponse, error) {
+	if _, err := n.MergeRecordedViews(ctx); err != nil {
+		return nil, err
+	}
+	config := n.Config
 	history, err := backup.OpenHistory(ctx, config.BackupURL, config.ClusterID, request.HistoryId)
 	if err != nil {
 		return nil, err

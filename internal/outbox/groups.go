@@ -60,7 +60,7 @@ func newGroups(env *environment) (*groups, error) {
 		Name: n.Name, Members: n.GetOwnView(), FS: n.FS, Directory: n.Directory, Logger: n.Logger,
 		Dial: n.Dial, Registrar: n.GRPC, UnsafeSkipMembers: n.UnsafeSkipMembers, Timing: n.Timing,
 		GetReach:  func() leadership.Reach { return n.Sites.GetReach(n.GetOwnView()) },
-		OnMembers: n.MergeOwnView, AreChangesEnabled: n.CanChangeMembers,
+		OnMembers: n.MergeOwnView, AreChangesEnabled: n.CanChangeMembers, IsViewConfirmed: n.AreViewsConfirmed,
 	})
 	if err != nil {
 		return nil, err

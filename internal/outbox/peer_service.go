@@ -74,7 +74,7 @@ func (s *peerService) ListSubscribers(context.Context, *outboxpb.ListSubscribers
 
 // ClaimEpoch implements OutboxPeerService.
 func (s *peerService) ClaimEpoch(ctx context.Context, request *outboxpb.ClaimEpochRequest) (*outboxpb.ClaimEpochResponse, error) {
-	return claimEpoch(ctx, s.node.Config, request)
+	return claimEpoch(ctx, s.node, request)
 }
 
 // DiscardProgress implements OutboxPeerService.

@@ -43,6 +43,11 @@ func (m *partitionMember) syncHeadForCheck(ctx context.Context, term uint64) (*c
 	_, err = router.CallOnce(m.groups.sequencerRoute, func(client router.Client) (*outboxpb.DiscardProgressResponse, error) {
 		return client.DiscardProgress(callContext, request)
 	})
+	if err == nil {
+		// The node that has confirmed this one's views may have been cut off while this set grew.
+		leader, _ := m.groups.sequencerRoute.WatchLeader()
+		err = m.node.ExchangeViews(callContext, leader)
+	}
 	if err != nil {
 		return nil, apierror.New(apierror.OutboxUnavailable, "%s cannot check the disks of outbox set %d: %v",
 			m.node.Name, request.Set, err)

@@ -28,6 +28,9 @@ type HostConfig struct {
 	// AreChangesEnabled, if set, reports whether every member can read a configuration entry. Until then a leader
 	// appends none, so it demotes no silent voter. It must not block.
 	AreChangesEnabled func() bool
+	// IsViewConfirmed, if set, reports whether this process has learned the members from outside the group since its
+	// start, and has passed them to Host.SetMembers. A cold start waits for that. It must not block.
+	IsViewConfirmed func() bool
 	// FS and Directory locate the data: one subdirectory per group.
 	FS        vfs.FS
 	Directory string

@@ -19,6 +19,7 @@ const configurationType = raftpb.EntryType(101)
 //   - A leader appends one only after the previous one, and an entry of its own term, are committed. So each shows
 //     that its predecessor is committed.
 //   - voters and previousVoters differ in at most one member.
+//   - previousVoters are the voters before the last change, unless those were outdated (member.replaceOutdatedVoters).
 //   - A change is followed by a configuration with the same two sets, which settles it.
 type configuration struct {
 	// id is that of the entry. It is zero in the configuration with which a log begins.
@@ -47,6 +48,12 @@ func newFoundingConfiguration(founders []string) configuration {
 		}
 	}
 	return newFirstConfiguration(voters)
+}
+
+// isOutdated reports whether view shows that the group has settled a later configuration. A member leaves the view only
+// after a configuration without it is settled.
+func (c *configuration) isOutdated(view membership.View) bool {
+	return hasFormerMember(c.voters, view) || c.isChange && hasFormerMember(c.previousVoters, view)
 }
 
 func (c *configuration) encode() *replicationpb.ReplicationConfiguration {

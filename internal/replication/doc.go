@@ -68,6 +68,8 @@
 //  5. It stores the highest reported term with a vote for itself, because it may have voted in that term before. Then it
 //     starts Raft.
 //
+// A cold start (see below) also waits for HostConfig.IsViewConfirmed before step 4.
+//
 // A corrupt log is renamed, and the member recovers as if its disk were empty. A scrubber reads the retained log in a
 // cycle, so that damage is found before the other copies are needed. A member that still serves gives up its damaged log
 // only while all its peers serve, and a probe ensures that two members do not do so at once.
@@ -81,14 +83,18 @@
 // is never more than one change behind its own log (memoryLog.InitialState).
 //
 // The electorate is the voters of the newest settled configuration and of a later one, in the most complete log that a
-// recovery hears of. Two more rules apply to step 1:
+// recovery hears of. Three more rules apply to step 1:
 //
 //   - A member outside the electorate needs only a serving majority that includes the leader. Nothing that it may have
 //     forgotten counts. So a new or demoted member can join while a voter is lost.
 //   - A member also needs every active member of its view that has never voted in that log. After a group has grown, all
-//     voters of an old configuration can have old disks, and still be a minority. If it learns of such a member only
+//     voters of an old configuration can have old disks, and still be a minority. Their views are as old, so a cold start
+//     needs a view that is confirmed from outside the group. If a member learns of such a member only
 //     later, it recovers again. That was a cold start, so the application has exposed nothing yet, provided that its
-//     check includes an exchange of views. Meanwhile it accepts no serving peer that has a newer view.
+//     check includes an exchange of views. Meanwhile it accepts no serving peer that has a newer view. What it has committed
+//     then conflicts with the group's log, and decides nothing: a verdict needs a majority of all that have reported.
+//   - A member that has left the view is never needed. If the most complete log still has it as a voter, that log is
+//     outdated: recovery needs every member of the view, and those vote until a leader has recorded them.
 //
 // # Demotion
 //

@@ -14,7 +14,8 @@ type electorate []memberSet
 
 // findElectorate returns the electorate of the most complete logs in reports, and the members that have those logs.
 // A log that is in conflict with that of ownID does not count, because that member never builds on it.
-func findElectorate(reports map[uint64]report, ownID uint64) (found electorate, sources memberSet) {
+// No set has a former member of view.
+func findElectorate(reports map[uint64]report, ownID uint64, view membership.View) (found electorate, sources memberSet) {
 	reports = maps.Clone(reports)
 	own := reports[ownID]
 	maps.DeleteFunc(reports, func(id uint64, other report) bool { return id != ownID && hasConflict(own, other) })
@@ -31,7 +32,13 @@ func findElectorate(reports map[uint64]report, ownID uint64) (found electorate, 
 			continue
 		}
 		sources = sources.addMember(id)
+		if latest.isOutdated(view) {
+			found = append(found, selectFirstVoters(view))
+			continue
+		}
 		found = append(found, latest.voters)
+		// The commit point may not have reached a disk, but the removal of a previous voter shows the commit too.
+		isCommitted = isCommitted || hasFormerMember(latest.previousVoters, view)
 		if latest.isChange || !isCommitted {
 			found = append(found, latest.previousVoters)
 		}

@@ -132,7 +132,7 @@ func (s *simulation) skipSilentMembers(n *simulatedNode) {
 	}
 	for _, peer := range s.nodes {
 		isAwaitedAlone := slices.Equal(n.member.listAwaitedPeers(), []uint64{peer.id})
-		if isAwaitedAlone && n.member.canSkipPeer(peer.id) && s.countLostMembers(peer) <= countToleratedLosses(s.view) {
+		if isAwaitedAlone && n.member.canSkipPeer(peer.id) && s.countLostMembers(peer) <= s.countToleratedLosses(s.view) {
 			n.member.skipPeer(peer.id)
 			n.skipped = n.skipped.addMember(peer.id)
 		}

@@ -141,6 +141,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	log := d.newMemoryLog()
+	isViewConfirmed := g.host.isViewConfirmed.Load()
 	view := g.host.getView()
 	var skippedIDs memberSet
 	for _, name := range skipped {
@@ -154,7 +155,7 @@ func (g *Group) runIncarnation(ctx context.Context, config diskConfig, skipped [
 		isDamaged: d.isDamaged, damagedTerm: d.damagedTerm, cacheBytes: g.config.CacheBytes, logger: newRaftLogger(g.logger),
 		defersCommitNotices: g.config.DefersCommitNotices, failsOverQuickly: g.host.config.FailsOverQuickly,
 		silenceTicks: defaultSilenceTicks, resumesFromMinority: g.config.ResumesFromMinority, usesReserve: g.config.UsesReserve, applied: applied,
-		tickInterval: g.host.getTickInterval(), logHandover: g.logHandover,
+		tickInterval: g.host.getTickInterval(), logHandover: g.logHandover, isViewUnconfirmed: !isViewConfirmed,
 	}, log)}
 
 	g.setIncarnation(current)
@@ -237,10 +238,15 @@ func (g *Group) getServingMember() *member {
 
 // exchangeView gives the member and the Host the newer of their views.
 func (g *Group) exchangeView(m *member) {
+	// The confirmation applies to the views that are loaded after it.
+	isViewConfirmed := g.host.isViewConfirmed.Load()
 	if view := g.host.view.Load(); view.GetVersion() > m.view.GetVersion() {
 		m.setView(*view)
 	} else if view.GetVersion() < m.view.GetVersion() {
 		g.host.SetMembers(m.view)
+	}
+	if isViewConfirmed {
+		m.confirmView()
 	}
 }
 

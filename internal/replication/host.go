@@ -46,6 +46,8 @@ type Host struct {
 	linksChanged  wait.Broadcast
 	// areChangesEnabled is the last result of HostConfig.AreChangesEnabled.
 	areChangesEnabled atomic.Bool
+	// isViewConfirmed is set once HostConfig.IsViewConfirmed has held for a view that has this member.
+	isViewConfirmed atomic.Bool
 
 	// groups is constant once started is closed.
 	groups     []*Group
@@ -154,6 +156,7 @@ func (h *Host) Run(ctx context.Context) error {
 	if skipped := h.config.UnsafeSkipMembers; len(skipped) > 0 {
 		h.config.Logger.Warn("recovery skips members; acknowledged entries that only they have are lost", "members", skipped)
 	}
+	h.pollViewConfirmation()
 	close(h.started)
 	defer close(h.stopped)
 	workers, ctx := errgroup.WithContext(ctx)
@@ -177,6 +180,7 @@ func (h *Host) runTicker(ctx context.Context) {
 			h.reach.Store(new(h.config.GetReach()))
 		}
 		h.areChangesEnabled.Store(h.config.AreChangesEnabled == nil || h.config.AreChangesEnabled())
+		h.pollViewConfirmation()
 		h.completeChanges()
 		for _, g := range h.groups {
 			g.stepMember(func(m *member) {

@@ -34,6 +34,13 @@ func (h *Host) checkOwnMember(view membership.View) error {
 	return nil
 }
 
+// pollViewConfirmation sets isViewConfirmed. A view that ends this Host must not let a group write its log first.
+func (h *Host) pollViewConfirmation() {
+	if !h.isViewConfirmed.Load() && (h.config.IsViewConfirmed == nil || h.config.IsViewConfirmed()) {
+		h.isViewConfirmed.Store(h.checkOwnMember(h.getView()) == nil)
+	}
+}
+
 // followView keeps a link running to each peer of the view, until ctx ends or the view no longer has this member.
 func (h *Host) followView(ctx context.Context) error {
 	var running sync.WaitGroup

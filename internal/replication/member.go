@@ -34,8 +34,8 @@ const (
 var (
 	// errLogShortened restarts recovery. Only UnsafeSkipMembers can cause it.
 	errLogShortened = errors.New("the leader counts on entries that this member does not have")
-	// errLogOutdated restarts recovery, which then asks the members that it did not know.
-	errLogOutdated = errors.New("the group has members that this member's log has never had")
+	// errLogOutdated restarts recovery, which then goes by the current view.
+	errLogOutdated = errors.New("the group's members have changed since this member's log")
 	errDiverged    = errors.New("the most complete log of the group conflicts with this member's committed entries: a majority lost data")
 	errStateAhead  = errors.New("this process has applied entries that the group has lost; start it again")
 )
@@ -46,6 +46,8 @@ type memberConfig struct {
 	incarnation uint64
 	// view is the newest committed view that the member knows.
 	view membership.View
+	// isViewUnconfirmed makes a cold start wait for confirmView.
+	isViewUnconfirmed bool
 	// declaredLost are the members that an operator has skipped in a recovery that this incarnation repeats. It skips each
 	// once the operator could.
 	declaredLost memberSet
@@ -144,6 +146,7 @@ func newMember(config memberConfig, log *memoryLog) *member {
 	}
 	m.contacts = newContacts(config.silenceTicks)
 	m.recovery = newRecovery(config.id, config.skipped, m.random.Uint64())
+	m.recovery.isViewUnconfirmed = config.isViewUnconfirmed
 	if config.resumesFromMinority {
 		m.recovery.acceptedLosses = ^memberSet(0)
 	}
@@ -192,6 +195,7 @@ func (m *member) startRaft() {
 	m.configuration.skipped = m.recovery.skipped
 	m.configuration.consulted = m.recovery.getConsultedMembers()
 	m.recovery, m.isDamaged = nil, false
+	m.replaceOutdatedVoters()
 	m.resetRaftMembers(m.log.getInitialVoters())
 	m.applyConfiguration()
 	m.election.lastLeaderTerm = m.log.hardState.term
@@ -230,6 +234,7 @@ func (m *member) tick() {
 	m.processReady()
 	m.trimLog(min(m.allowedTrimIndex, m.raftAppliedIndex))
 	m.saveCommitPoint()
+	m.checkVoters()
 }
 
 func (m *member) send(outgoing message) {

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"cmp"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,6 +21,11 @@ type configurationState struct {
 	skipped memberSet
 	// consulted are the members that recovery has accounted for, and those that have begun to join since.
 	consulted memberSet
+	// replacementVoters, unless 0, vote in place of those of the configurations before replacementTerm.
+	replacementVoters memberSet
+	replacementTerm   uint64
+	// leaderlessTicks counts the ticks since this member last had a leader, or voters that could elect one.
+	leaderlessTicks uint64
 }
 
 // setView adopts a committed view, unless the member has a newer one.
@@ -32,6 +35,13 @@ func (m *member) setView(view membership.View) {
 	}
 	m.adoptView(view)
 	m.processReady()
+}
+
+// confirmView records that the view is at least as new as it was in the group when this process started.
+func (m *member) confirmView() {
+	if m.recovery != nil {
+		m.recovery.isViewUnconfirmed = false
+	}
 }
 
 func (m *member) adoptView(view membership.View) {
@@ -52,16 +62,41 @@ func (m *member) adoptView(view membership.View) {
 	m.recovery.view = view
 	if m.log.hardState.term == 0 && m.log.terms.getLast().index == 0 {
 		// If no disk has a log, the group begins anew with the members that it has now.
-		candidates := m.omitObservers(members)
-		voters := cmp.Or(candidates&^selectMembers(view, membership.StateJoining), candidates)
-		m.log.configurations = configurationIndex{newFirstConfiguration(voters)}
+		m.log.configurations = configurationIndex{newFirstConfiguration(selectFirstVoters(view))}
 	}
+}
+
+// replaceOutdatedVoters lets the members of the view vote if the recovered log names former ones, which never answer.
+// The log of no member has a later configuration, so the group has lost a majority of its disks.
+func (m *member) replaceOutdatedVoters() {
+	if m.log.configurations.getLatest().isOutdated(m.view) || hasFormerMember(m.log.getInitialVoters(), m.view) {
+		m.configuration.replacementVoters = selectFirstVoters(m.view)
+		m.configuration.replacementTerm = m.log.hardState.term
+	}
+}
+
+// areVotersReplaced reports whether replacementVoters are in effect.
+func (s *configurationState) areVotersReplaced() bool {
+	return s.replacementVoters != 0 && s.applied.id.term < s.replacementTerm
 }
 
 // checkActiveMembers ends an incarnation that has recovered with an old view, from logs that are older than a member.
 func (m *member) checkActiveMembers() {
 	known := m.configuration.consulted | m.log.configurations.getLatest().pastVoters
 	if selectMembers(m.view, membership.StateActive)&^known != 0 {
+		m.err = errLogOutdated
+	}
+}
+
+// checkVoters ends an incarnation whose voters have left the group, if no leader brings it a later configuration. It has
+// recovered with an old view, and the next recovery replaces them.
+func (m *member) checkVoters() {
+	state := &m.configuration
+	hasLeader := m.election.leader != raft.None && m.contacts.isHeard(m.election.leader)
+	if state.leaderlessTicks++; hasLeader || state.voters.hasQuorum(state.members) {
+		state.leaderlessTicks = 0
+	}
+	if state.leaderlessTicks > defaultSilenceTicks {
 		m.err = errLogOutdated
 	}
 }
@@ -99,7 +134,9 @@ func (m *member) applyConfiguration() {
 		}
 	}
 	voters := state.applied.voters
-	if voters&^latest.voters == 0 {
+	if state.areVotersReplaced() {
+		voters = state.replacementVoters
+	} else if voters&^latest.voters == 0 {
 		voters = restoreDemotedVoter(voters, state.skipped, m.view)
 	}
 	learners := state.members.addMember(m.id) &^ voters
@@ -167,7 +204,7 @@ func (m *member) omitObservers(members memberSet) memberSet {
 // getSettledConfiguration returns nil unless the latest configuration is committed, and is not a change.
 func (m *member) getSettledConfiguration() *configuration {
 	latest := m.log.configurations.getLatest()
-	if !m.isServing() || latest.isChange || latest.id != m.configuration.applied.id {
+	if !m.isServing() || latest.isChange || latest.id != m.configuration.applied.id || m.configuration.areVotersReplaced() {
 		return nil
 	}
 	return latest

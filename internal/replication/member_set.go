@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"cmp"
 	"math/bits"
+	"slices"
 
 	"github.com/bilmora/genpin/internal/membership"
 )
@@ -26,6 +28,16 @@ func selectMembers(view membership.View, states ...membership.State) (set member
 		}
 	}
 	return set
+}
+
+// selectFirstVoters returns the voters of a group that has no usable configuration in any log.
+func selectFirstVoters(view membership.View) memberSet {
+	return cmp.Or(selectMembers(view, membership.StateActive, membership.StateLeaving), selectMembers(view, membership.StateJoining))
+}
+
+// hasFormerMember reports whether one of members has left the group before view.
+func hasFormerMember(members memberSet, view membership.View) bool {
+	return slices.ContainsFunc(members.listIDs(), view.IsFormerID)
 }
 
 func (s memberSet) contains(id uint64) bool          { return s&(1<<id) != 0 }

@@ -61,7 +61,10 @@ func (m *member) reconfigure() {
 	}
 	latest := m.log.configurations.getLatest()
 	next := configuration{voters: latest.voters, previousVoters: latest.previousVoters, view: m.view}
-	if latest.isChange {
+	if m.configuration.areVotersReplaced() {
+		next = configuration{voters: m.configuration.voters, previousVoters: m.configuration.voters, view: m.view}
+	}
+	if latest.isChange || m.configuration.areVotersReplaced() {
 		_, _ = m.proposeConfiguration(next) // The next tick repeats a dropped proposal.
 		return
 	}
@@ -115,12 +118,21 @@ func (m *member) proposeConfiguration(next configuration) (entryID, error) {
 // settled has each group's getSettledConfiguration.
 func completeChanges(view membership.View, settled []*configuration) membership.View {
 	return view.CompleteChanges(func(member membership.Member) bool {
-		for _, group := range settled {
-			isRecorded := group != nil && group.view.GetVersion() == view.GetVersion()
-			if !isRecorded || group.voters.contains(member.ID) != (member.State == membership.StateJoining) {
-				return false
-			}
+		// A silent member stops voting before its successor does. It stays until then, so that the change can be cancelled.
+		if successor := view.FindByID(member.SuccessorID); successor.State == membership.StateJoining {
+			return isSettled(member, view, settled) && isSettled(successor, view, settled)
 		}
-		return true
+		return isSettled(member, view, settled)
 	})
+}
+
+// isSettled reports whether every group has settled the joining or the leaving of member in view.
+func isSettled(member membership.Member, view membership.View, settled []*configuration) bool {
+	for _, group := range settled {
+		isRecorded := group != nil && group.view.GetVersion() == view.GetVersion()
+		if !isRecorded || group.voters.contains(member.ID) != (member.State == membership.StateJoining) {
+			return false
+		}
+	}
+	return true
 }

@@ -17,18 +17,11 @@ func (s *simulation) isMember(n *simulatedNode) bool { return s.view.FindByID(n.
 // isRemoved reports whether n has learned of its removal. It then runs no member.
 func (n *simulatedNode) isRemoved() bool { return n.view.FindRemoved(fmt.Sprint(n.id)).ID != 0 }
 
-// hasIntactVoter reports whether a voter of the configuration on n's disk, which may be n, has its own disk.
-func (s *simulation) hasIntactVoter(n *simulatedNode) bool {
-	return slices.ContainsFunc(n.disk.configurations.getLatest().voters.listIDs(), func(id uint64) bool {
-		return !s.nodes[id-1].hasLostData
-	})
-}
-
 // countToleratedLosses returns how many disks are a minority of every set of voters that view may lead to.
-func countToleratedLosses(view membership.View) int {
+func (s *simulation) countToleratedLosses(view membership.View) int {
 	count := 0
 	for _, member := range view.ListMembers() {
-		if member.State == membership.StateActive || member.SuccessorID != 0 {
+		if member.State == membership.StateActive || member.SuccessorID != 0 && s.committedConfiguration.pastVoters.contains(member.ID) {
 			count++
 		}
 	}
@@ -38,7 +31,7 @@ func countToleratedLosses(view membership.View) int {
 // isViewChangePending reports whether some log has a view that may yet be committed, and that tolerates fewer losses.
 func (s *simulation) isViewChangePending() bool {
 	return slices.ContainsFunc(s.proposedViews, func(view membership.View) bool {
-		return view.GetVersion() > s.view.GetVersion() && countToleratedLosses(view) < countToleratedLosses(s.view)
+		return view.GetVersion() > s.view.GetVersion() && s.countToleratedLosses(view) < s.countToleratedLosses(s.view)
 	})
 }
 
@@ -63,6 +56,7 @@ func (s *simulation) spreadViews(n *simulatedNode) {
 	}
 	if s.isDrawn(2) {
 		n.member.setView(s.view)
+		n.member.confirmView()
 	}
 	s.observeView(n.member.view)
 	if n.view = n.member.view; n.isRemoved() {
@@ -87,7 +81,7 @@ func (s *simulation) changeMembers(n *simulatedNode) {
 			lostCount++
 		}
 	}
-	if next.GetVersion() > m.view.GetVersion() && (lostCount <= countToleratedLosses(next) || !s.changesMembers || s.step >= faultSteps) {
+	if next.GetVersion() > m.view.GetVersion() && (lostCount <= s.countToleratedLosses(next) || !s.changesMembers || s.step >= faultSteps) {
 		s.proposeView(m, next)
 	}
 }

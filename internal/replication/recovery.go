@@ -34,6 +34,8 @@ const (
 type recovery struct {
 	id   uint64
 	view membership.View
+	// isViewUnconfirmed is set while view may be as old as the disks. A cold start does not end meanwhile.
+	isViewUnconfirmed bool
 	// skipped are the members that an operator has declared lost.
 	skipped memberSet
 	// electorate follows from this member's log and the reports of the current round. required are the peers whose
@@ -117,7 +119,7 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 
 // selectRequiredPeers sets electorate and required from allReports, which include this member's own.
 func (r *recovery) selectRequiredPeers(allReports map[uint64]report) {
-	found, sources := findElectorate(allReports, r.id)
+	found, sources := findElectorate(allReports, r.id, r.view)
 	r.electorate = found.restoreDemotedVoters(r.skipped, r.view)
 	if r.required = r.electorate.findLearnerWitnesses(allReports, r.id); r.required != 0 {
 		return
@@ -129,6 +131,10 @@ func (r *recovery) selectRequiredPeers(allReports map[uint64]report) {
 	// Logs without entries name no voters, and a sole voter may have promoted a joining member by itself.
 	if source.last.index == 0 || r.electorate.hasSoleVoter() {
 		r.required |= selectMembers(r.view, membership.StateActive, membership.StateJoining)
+	}
+	// Any member may have the configuration that has superseded an outdated one.
+	if source.configuration.isOutdated(r.view) {
+		r.required |= selectMembers(r.view, membership.StateActive, membership.StateJoining, membership.StateLeaving)
 	}
 	// The electorate must come from a log that this member goes on to have.
 	if sources&r.required.addMember(r.id) == 0 {
@@ -156,7 +162,7 @@ func (r *recovery) completeRound(own report) bool {
 		r.beginRound(r.reports)
 		return false
 	}
-	if r.needsFence() && !r.isFenced(own) {
+	if r.isViewUnconfirmed && r.isColdStart() || r.needsFence() && !r.isFenced(own) {
 		r.beginRound(r.reports)
 		return false
 	}
@@ -181,10 +187,15 @@ func (r *recovery) listUsableReports() map[uint64]report {
 
 // getConsultedMembers returns the members that cannot have entries which this recovery has missed.
 func (r *recovery) getConsultedMembers() memberSet {
-	if r.electorate.intersectsEveryQuorum(r.getServingPeers()) {
+	if !r.isColdStart() {
 		return newMemberSet(r.view.ListIDs()...)
 	}
 	return (r.required | r.skipped).addMember(r.id)
+}
+
+// isColdStart reports whether some quorum has no serving peer, so that all its disks may be old.
+func (r *recovery) isColdStart() bool {
+	return !r.electorate.intersectsEveryQuorum(r.getServingPeers())
 }
 
 func (r *recovery) getServingPeers() (serving memberSet) {
@@ -207,7 +218,7 @@ func (r *recovery) selectTerm(own report) uint64 {
 			seed += memberReport.incarnation
 		}
 	}
-	if GetEpoch(term) > 0 && r.electorate.intersectsEveryQuorum(r.getServingPeers()) {
+	if GetEpoch(term) > 0 && !r.isColdStart() {
 		return term
 	}
 	if isMinority(reports, r.electorate) {

@@ -288,7 +288,7 @@ func (s *simulation) crashNode(n *simulatedNode, restartStep int) {
 
 // replaceDisk makes the disk empty, old or corrupt, unless a majority would then have lost data.
 func (s *simulation) replaceDisk(n *simulatedNode) {
-	if !s.isMember(n) || s.countLostMembers(n) > countToleratedLosses(s.view) || s.isViewChangePending() {
+	if !s.isMember(n) || s.countLostMembers(n) > s.countToleratedLosses(s.view) || s.isViewChangePending() {
 		return
 	}
 	n.hasLostData = true
@@ -318,9 +318,8 @@ func (s *simulation) startNode(n *simulatedNode) {
 	var err error
 	n.disk, err = openDisk(s.getDiskConfig(n))
 	s.requireNoError(err)
-	// A node asks the other role for the view before it starts its groups. That may fail. If no voter could tell it
-	// either, the roles exchange views before they expose anything, which this simulation has no means to show.
-	if n.view.FindByID(n.id).ID == 0 || !s.hasIntactVoter(n) {
+	// A node waits for a view that has it. Otherwise it starts with that of its disk, until spreadViews confirms it.
+	if n.view.FindByID(n.id).ID == 0 {
 		n.view = s.view
 	}
 	if n.isRemoved() {
@@ -328,7 +327,8 @@ func (s *simulation) startNode(n *simulatedNode) {
 	}
 	config := memberConfig{
 		id: n.id, view: n.view, incarnation: s.random.Uint64() | 1, isDamaged: n.disk.isDamaged, damagedTerm: n.disk.damagedTerm,
-		tickInterval: timing.Profile{}.GetRaftTick(), logHandover: func(uint64, leadership.Defect) {},
+		isViewUnconfirmed: !s.view.IsInitial(),
+		tickInterval:      timing.Profile{}.GetRaftTick(), logHandover: func(uint64, leadership.Defect) {},
 		silenceTicks: s.silenceTicks, cacheBytes: s.choose(1, 1000, 1<<20), logger: newRaftLogger(slog.New(slog.DiscardHandler)),
 	}
 	if !s.hasRecovery {

@@ -119,6 +119,8 @@ func (g *Group) GetStatus() Status {
 	switch {
 	case r.verdict.isBlocked():
 		status.Recovery = status.Blocker
+	case r.phase == phaseCollecting && r.isViewUnconfirmed:
+		status.Recovery = fmt.Sprintf("waiting for members %q, or for backup_url or another role to confirm the group's members", status.WaitingFor)
 	case r.phase == phaseCollecting:
 		status.Recovery = fmt.Sprintf("waiting for members %q", status.WaitingFor)
 	case r.phase == phaseCopying && m.isOutOfSpace():

@@ -57,7 +57,9 @@ func computeVerdict(reports map[uint64]report, ownID uint64, voters electorate, 
 		})
 	}
 	v.foreign = slices.DeleteFunc(slices.Clone(members), func(id uint64) bool {
-		return id == ownID || !voters.hasQuorum(newMemberSet(listConflicts(id)...))
+		// The voters are those of one side. If the group has grown since, they may be a minority of the members.
+		opponents := newMemberSet(listConflicts(id)...)
+		return id == ownID || !voters.hasQuorum(opponents) || !newMemberSet(members...).hasQuorum(opponents)
 	})
 	hasEntries := false
 	for _, id := range members {

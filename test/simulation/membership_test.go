@@ -177,7 +177,7 @@ func TestDiskFromBeforeTheGroupGrewDoesNotServeAlone(t *testing.T) {
 	})
 }
 
-// The founders learn of no view at their start, so each leads a group of its own until it hears another role.
+// Without a record of the views, each founder leads a group of its own until it hears another role.
 func TestIsolatedDiskFromBeforeTheGroupGrewExposesNothing(t *testing.T) {
 	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
 		c.requireService()
@@ -187,6 +187,7 @@ func TestIsolatedDiskFromBeforeTheGroupGrewExposesNothing(t *testing.T) {
 			c.CutPower(name)
 			c.SwapDisk(name, disks[name])
 			c.Isolate(name)
+			removeRecordedViews(c.Cluster)
 			c.Start(name)
 			time.Sleep(2 * time.Second)
 			c.Heal()
@@ -217,7 +218,7 @@ func TestReplacedCoordinatorsResumeFromEmptyDisks(t *testing.T) {
 	})
 }
 
-func TestCoordinatorsWithDisksFromBeforeAReplacementCanSkipTheRemovedOne(t *testing.T) {
+func TestCoordinatorsWithDisksFromBeforeAReplacementDoNotWaitForTheRemovedOne(t *testing.T) {
 	runMembershipScenario(t, cluster.Shape{CoordinatorCount: 3}, func(c *lostMemberCluster) {
 		c.requireService()
 		disks := map[string]*simdisk.Disk{"coordinator-0": c.CopyDisk("coordinator-0"), "coordinator-1": c.CopyDisk("coordinator-1")}
@@ -229,12 +230,6 @@ func TestCoordinatorsWithDisksFromBeforeAReplacementCanSkipTheRemovedOne(t *test
 			c.SwapDisk(name, disk)
 		}
 		c.Start("coordinator-0", "coordinator-1", "coordinator-3")
-		// The command does not tell a member that is not running yet.
-		for name := range disks {
-			c.waitForLogLines(name, "msg=listening", 2)
-		}
-		c.WaitForOutput("status", "", "genpin skip-member coordinator-2")
-		c.WaitForOutput("skip-member coordinator-2", "", "no longer waits for coordinator-2")
 		c.requireService()
 		c.WaitUntilServing("coordinator-3")
 		// The voters follow the current view again, so one of them may fail.

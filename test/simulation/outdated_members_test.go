@@ -40,6 +40,8 @@ func TestIsolatedDiskFromBeforeTheGroupGrewLetsProducersFailOver(t *testing.T) {
 		c.CutPower("outbox-0")
 		c.SwapDisk("outbox-0", disk)
 		c.Isolate("outbox-0")
+		// A release that records no views has archived the generations.
+		removeRecordedViews(c.Cluster)
 		c.Start("outbox-0")
 		c.waitForLogLines("outbox-0", "outbox set 0 has old disks", 1)
 		ctx, cancel := context.WithTimeout(c.T.Context(), 5*time.Second)

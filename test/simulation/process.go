@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/cluster/supervisor"
 	"github.com/bilmora/genpin/internal/coordinator"
@@ -119,7 +120,7 @@ func (p *process) runNode(ctx context.Context, config *cluster.Config, spec *clu
 	if wait.Sleep(ctx, time.Until(p.startTime)) != nil {
 		return nil
 	}
-	return node.RunProcess(ctx, config, spec.Name, options, func(ctx context.Context, n *node.Node) error {
+	return node.RunProcess(ctx, config, spec.Name, options, backup.NewViewRecord(config), func(ctx context.Context, n *node.Node) error {
 		faultFS, _ := n.FS.(*fault.FS)
 		p.faultFS.Store(faultFS)
 		return runFuncs[spec.Role](ctx, n)

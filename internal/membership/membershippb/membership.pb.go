@@ -310,11 +310,13 @@ func (x *ExchangeViewsRequest) GetMayWait() bool {
 type ExchangeViewsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The history that the called node has seen the cluster to have, or 0.
-	HistoryId     uint64           `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	Versions      []uint64         `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
-	Newer         *MembershipViews `protobuf:"bytes,2,opt,name=newer,proto3" json:"newer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryId uint64           `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Versions  []uint64         `protobuf:"varint,1,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	Newer     *MembershipViews `protobuf:"bytes,2,opt,name=newer,proto3" json:"newer,omitempty"`
+	// The called node has restarted, and its views may be as old as its disk.
+	AreViewsUnconfirmed bool `protobuf:"varint,4,opt,name=are_views_unconfirmed,json=areViewsUnconfirmed,proto3" json:"are_views_unconfirmed,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ExchangeViewsResponse) Reset() {
@@ -366,6 +368,13 @@ func (x *ExchangeViewsResponse) GetNewer() *MembershipViews {
 		return x.Newer
 	}
 	return nil
+}
+
+func (x *ExchangeViewsResponse) GetAreViewsUnconfirmed() bool {
+	if x != nil {
+		return x.AreViewsUnconfirmed
+	}
+	return false
 }
 
 type GetClusterFileRequest struct {
@@ -592,12 +601,13 @@ const file_membership_proto_rawDesc = "" +
 	"\x14ExchangeViewsRequest\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x120\n" +
 	"\x05newer\x18\x02 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05newer\x12\x19\n" +
-	"\bmay_wait\x18\x03 \x01(\bR\amayWait\"\x84\x01\n" +
+	"\bmay_wait\x18\x03 \x01(\bR\amayWait\"\xb8\x01\n" +
 	"\x15ExchangeViewsResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x03 \x01(\x06R\thistoryId\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x120\n" +
-	"\x05newer\x18\x02 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05newer\"\x17\n" +
+	"\x05newer\x18\x02 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05newer\x122\n" +
+	"\x15are_views_unconfirmed\x18\x04 \x01(\bR\x13areViewsUnconfirmed\"\x17\n" +
 	"\x15GetClusterFileRequest\"d\n" +
 	"\x16GetClusterFileResponse\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x120\n" +

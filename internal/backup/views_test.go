@@ -1,0 +1,49 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/membership/membershippb"
+)
+
+func TestNewestIntactViewIsRead(t *testing.T) {
+	runForEachBucket(t, func(t *testing.T, bucketURL string) {
+		ctx := t.Context()
+		record := ViewRecord{bucketURL, testShard.ClusterId}
+		storeVersion := func(version uint64) error {
+			view, err := membership.DecodeView(&membershippb.MembershipView{
+				Version: version, HistoryId: 1, Members: []*membershippb.MembershipMember{{Id: 1, Name: "a"}},
+			})
+			require.NoError(t, err)
+			return record.WriteViews(ctx, membership.Cluster{OutboxSets: []membership.View{view}})
+		}
+		requireVersion := func(expected uint64, expectsMarker bool) {
+			t.Helper()
+			views, isMarked, err := record.ReadViews(ctx)
+			require.NoError(t, err)
+			require.Equal(t, expectsMarker, isMarked)
+			require.Zero(t, views[0])
+			require.Equal(t, expected, views[1].GetVersion())
+		}
+		require.ErrorIs(t, storeVersion(2), ErrUnmarked)
+		requireVersion(0, false)
+
+		history := openMarkedHistory(t, bucketURL, 1)
+		for _, version := range []uint64{2, 10, 9} {
+			require.NoError(t, storeVersion(version))
+		}
+		requireVersion(10, true)
+
+		require.NoError(t, history.writeBytes(ctx, history.getRecordKey(fmt.Sprintf(viewKeyFormat, 1, 10)), []byte("damaged")))
+		requireVersion(9, true)
+		require.NoError(t, storeVersion(10))
+		requireVersion(10, true)
+		keys, err := history.narrow(history.getRecordKey(viewsName)).listKeys(ctx)
+		require.NoError(t, err)
+		require.Len(t, keys, 1)
+	})
+}

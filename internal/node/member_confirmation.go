@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/wait"
+)
+
+const (
+	// firstViewsTimeout delays the start of a node that reaches no witness.
+	firstViewsTimeout = 500 * time.Millisecond
+	// confirmationInterval separates the calls to a witness.
+	confirmationInterval = 50 * time.Millisecond
+)
+
+// AreViewsConfirmed reports whether this node has learned the views from outside its group since its start.
+//
+// Its disk and its cluster file may be from before the group grew, and so may those of every peer that they name. Such
+// a minority cannot tell itself from the group, so it must not begin a cold start by its own views. It confirms them by
+// the record in the backup location, or by a node of another group (askWitnesses).
+func (n *Node) AreViewsConfirmed() bool { return !n.areViewsUnconfirmed.Load() }
+
+func (n *Node) isInOutboxSetZero() bool { return n.Spec.Role == cluster.RoleOutbox && n.Spec.Set == 0 }
+
+// fetchFirstViews lets a node open its logs with the right founders if its cluster file was edited after a change.
+func (n *Node) fetchFirstViews(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, firstViewsTimeout)
+	defer cancel()
+	n.areViewsUnconfirmed.Store(!n.askWitnesses(ctx) || n.isInOutboxSetZero())
+}
+
+// confirmViews returns once AreViewsConfirmed holds, or ctx has ended.
+func (n *Node) confirmViews(ctx context.Context) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	repeatUntilConfirmed := func(interval time.Duration, attempt func(context.Context) bool) {
+		for ; !n.AreViewsConfirmed() && ctx.Err() == nil; _ = wait.Sleep(ctx, interval) {
+			attemptContext, cancelAttempt := context.WithTimeout(ctx, n.Timing.Extend(memberCallTimeout, 4))
+			if attempt(attemptContext) {
+				n.areViewsUnconfirmed.Store(false)
+				cancel()
+			}
+			cancelAttempt()
+		}
+	}
+	var hasRecordFailed atomic.Bool
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	reading.Go(func() {
+		repeatUntilConfirmed(recordRetryInterval, func(ctx context.Context) bool {
+			isMarked, err := n.MergeRecordedViews(ctx)
+			// Set 0 founds a new cluster in an unmarked location.
+			isRead := err == nil && (isMarked || n.isInOutboxSetZero())
+			hasRecordFailed.Store(!isRead)
+			return isRead
+		})
+	})
+	repeatUntilConfirmed(confirmationInterval, func(ctx context.Context) bool {
+		return (!n.isInOutboxSetZero() || hasRecordFailed.Load()) && n.askWitnesses(ctx)
+	})
+}
+
+// askWitnesses exchanges views with set 0, or from set 0 with the coordinators. It reports whether one of those has
+// answered with confirmed views. Set 0 accepts any, because its head check reads the record before the first cut.
+func (n *Node) askWitnesses(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	witnesses := n.GetMembers().OutboxSets[0]
+	if n.isInOutboxSetZero() {
+		witnesses = n.GetMembers().Coordinators
+	}
+	var hasAnswer atomic.Bool
+	var calls sync.WaitGroup
+	for _, name := range witnesses.ListNames() {
+		calls.Go(func() {
+			areConfirmed, err := n.exchangeViews(ctx, name, false)
+			// A silent witness must not delay the next call to one that has answered.
+			for err == nil && !areConfirmed && !n.isInOutboxSetZero() {
+				_ = wait.Sleep(ctx, confirmationInterval) // The call fails once ctx has ended.
+				areConfirmed, err = n.exchangeViews(ctx, name, false)
+			}
+			if err == nil {
+				hasAnswer.Store(true)
+				cancel()
+			}
+		})
+	}
+	calls.Wait()
+	return hasAnswer.Load()
+}

@@ -1,0 +1,199 @@
+package simulation_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/test/simulation"
+	"github.com/bilmora/genpin/test/simulation/simdisk"
+)
+
+// removeRecordedViews leaves the backup location as a release does that records no views.
+func removeRecordedViews(c *simulation.Cluster) {
+	time.Sleep(time.Second) // The last view has been written by then.
+	objects := c.Platform.Bucket.GetObjects()
+	maps.DeleteFunc(objects, func(key string, _ []byte) bool { return strings.Contains(key, "/members/") })
+	c.Platform.Bucket.SetObjects(objects)
+}
+
+// returnDisks restarts the nodes of disks with those, while they reach only each other and the backup location.
+func returnDisks(c *simulation.Cluster, disks map[string]*simdisk.Disk, duration time.Duration) {
+	names := slices.Sorted(maps.Keys(disks))
+	c.CutPower(names...)
+	for _, name := range names {
+		c.SwapDisk(name, disks[name])
+	}
+	c.Isolate(names...)
+	c.Start(names...)
+	time.Sleep(duration)
+	c.Heal()
+}
+
+// No write follows the copy, so no generation shows that a founder's disk is old.
+func TestCounterexampleOfAFounderThatReturnsAlone(t *testing.T) {
+	t.Parallel()
+	shape := cluster.Shape{OutboxSetCount: 2}
+	for _, founders := range [][]string{{"outbox-0"}, {"outbox-1"}, {"coordinator-0"}, {"outbox-0", "outbox-1", "coordinator-0"}} {
+		for _, isEmpty := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%v empty=%t", founders, isEmpty), func(t *testing.T) {
+				runMembershipScenario(t, shape, func(c *lostMemberCluster) {
+					c.requireService()
+					time.Sleep(3 * time.Second)
+					disks := map[string]*simdisk.Disk{}
+					var members []string
+					for _, name := range founders {
+						if disks[name] = c.CopyDisk(name); isEmpty {
+							disks[name] = simdisk.New()
+						}
+					}
+					for _, name := range founders {
+						founder := c.Supervisor.FindNode(name)
+						for _, added := range []string{name + "-a", name + "-b"} {
+							c.AddMember(cluster.Node{Name: added, Role: founder.Role, Set: founder.Set}, "")
+						}
+						members = append(members, name, name+"-a", name+"-b")
+					}
+					returnDisks(c.Cluster, disks, 3*time.Second)
+					c.requireService()
+					c.WaitUntilServing(members...)
+					// The founders vote again, in the groups of the others.
+					time.Sleep(time.Second)
+					for _, name := range founders {
+						c.CutPower(name + "-a")
+					}
+					c.requireService()
+				})
+			})
+		}
+	}
+}
+
+func TestEmptyCoordinatorWithAnEditedFileWaitsForTheOutbox(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+		c.requireService()
+		c.ReplaceMember("coordinator-0", "coordinator-1", "")
+		c.requireService()
+		c.Kill("outbox-0", "coordinator-0", "coordinator-1")
+		c.EraseDisks("coordinator-1")
+		path := filepath.Join(c.Platform.Directory, "coordinator-1.yaml")
+		config, err := cluster.Load(path)
+		require.NoError(c.T, err)
+		config.Coordinators = config.Coordinators[1:]
+		require.NoError(c.T, config.Save(path))
+
+		c.Platform.Bucket.SetAvailable(false)
+		c.Start("coordinator-1")
+		time.Sleep(5 * time.Second)
+		c.Platform.Bucket.SetAvailable(true)
+		c.Start("outbox-0")
+		c.requireService()
+	})
+}
+
+// The power fails before the outbox has stored the last view, so the coordinators begin a log with the previous one.
+func TestEmptyCoordinatorsResumeWhenTheirViewWasOutdated(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+		c.requireService()
+		c.ReplaceMember("coordinator-0", "coordinator-1", "")
+		c.CutPower("outbox-0", "coordinator-1")
+		c.EraseDisks("coordinator-1")
+		c.CutPower("coordinator-0")
+		c.EraseDisks("coordinator-0")
+		c.Platform.Bucket.SetAvailable(false)
+		c.Start("coordinator-0", "coordinator-1")
+		time.Sleep(5 * time.Second)
+		c.Platform.Bucket.SetAvailable(true)
+		c.Start("outbox-0")
+		c.requireService()
+	})
+}
+
+func TestSoleMemberRestartsAsSoonAsItsGroupHasShrunk(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{OutboxNodeCount: 2, CoordinatorCount: 2}, func(c *lostMemberCluster) {
+		c.requireService()
+		for _, role := range raftRoles {
+			survivor := fmt.Sprint(role, "-0")
+			c.RunMemberCommand(fmt.Sprint("remove ", role, "-1"))
+			c.CutPower(survivor)
+			c.Start(survivor)
+			c.requireService()
+		}
+	})
+}
+
+// The only log has the voters 0, 1 and 2, of which one is a member.
+func TestCoordinatorsResumeFromALogThatNamesRemovedVoters(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{CoordinatorCount: 3}, func(c *lostMemberCluster) {
+		c.requireService()
+		disks := map[string]*simdisk.Disk{"coordinator-0": c.CopyDisk("coordinator-0")}
+		for _, name := range []string{"coordinator-1", "coordinator-2"} {
+			c.ReplaceMember(name, "new-"+name, "")
+			disks["new-"+name] = simdisk.New()
+		}
+		returnDisks(c.Cluster, disks, time.Second)
+		c.requireService()
+		c.WaitUntilServing("new-coordinator-1", "new-coordinator-2")
+		c.CutPower("coordinator-0")
+		c.requireService()
+	})
+}
+
+func TestReplacementOfALostMemberCanBeCancelled(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{OutboxNodeCount: 3, CoordinatorCount: 3}, func(c *lostMemberCluster) {
+		c.requireService()
+		c.CutPower("outbox-2")
+		c.RunMemberCommand("replace outbox-2 successor --address successor:1 --no-wait")
+		time.Sleep(10 * time.Second)
+		c.Start("outbox-2")
+		c.RunMemberCommand("remove successor")
+		waitForRedundancy(c.Cluster, 3, 1)
+	})
+}
+
+// TestRandomDisksFromBeforeAChange grows both groups from one member, and shrinks them. After each change a minority of
+// each gets disks from before an earlier one, or empty ones.
+func TestRandomDisksFromBeforeAChange(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+		random := rand.New(rand.NewPCG(c.Platform.Seed, 0))
+		indexes := []int{0}
+		copies := map[string][]*simdisk.Disk{}
+		c.Audit(func() {
+			for step := 1; step <= 6; step++ {
+				for _, name := range listIndexed(indexes...) {
+					copies[name] = append(copies[name], c.CopyDisk(name))
+				}
+				if len(indexes) < 3 || len(indexes) < 5 && random.IntN(3) > 0 {
+					c.addIndexed(step)
+					indexes = append(indexes, step)
+				} else {
+					// The first one stays, because the audit's clients have fixed addresses.
+					offset := 1 + random.IntN(len(indexes)-1)
+					for _, name := range listIndexed(indexes[offset]) {
+						waitForRemoval(c.Cluster, name)
+					}
+					indexes = slices.Delete(indexes, offset, offset+1)
+				}
+				disks := map[string]*simdisk.Disk{}
+				for _, name := range listIndexed(indexes[:(len(indexes)-1)/2]...) {
+					choices := append([]*simdisk.Disk{simdisk.New()}, copies[name]...)
+					if random.IntN(4) > 0 {
+						disks[name] = choices[random.IntN(len(choices))]
+					}
+				}
+				if len(disks) > 0 {
+					returnDisks(c.Cluster, disks, time.Duration(random.Int64N(int64(3*time.Second))))
+				}
+				c.WaitUntilServing(listIndexed(indexes...)...)
+			}
+		})
+	})
+}
