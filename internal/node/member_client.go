@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -111,11 +112,19 @@ func (d *Dialer) RefreshMembers(ctx context.Context, addresses ...string) error 
 // ChangeMembers commits a change of the view at viewIndex (GetViewIndex). It repeats the request until a leader has
 // accepted or refused it, or ctx ends. The groups then follow by themselves; see WaitForMembers.
 func (d *Dialer) ChangeMembers(ctx context.Context, viewIndex int, change membership.Change) error {
-	request := &membershippb.ChangeMembersRequest{Add: change.Add.Encode(), Remove: change.Remove, IsGateway: change.IsGateway}
+	version := d.GetMembers().ListViews()[viewIndex].GetVersion()
 	for {
-		err := d.callEveryMember(ctx, viewIndex, request)
+		err := d.callEveryMember(ctx, viewIndex, &membershippb.ChangeMembersRequest{
+			Add: change.Add.Encode(), Remove: change.Remove, IsGateway: change.IsGateway, ExpectedVersion: new(version),
+		})
 		if err == nil {
 			return nil
+		}
+		if failure := apierror.FromError(err); failure.Reason == apierror.StaleRequest {
+			if current, _ := strconv.ParseUint(failure.Metadata[apierror.KeyValue], 10, 64); current > version {
+				version = current
+				continue
+			}
 		}
 		if isFinalChangeResult(err) {
 			return fmt.Errorf("nothing was changed: %w", apierror.FromError(err))
@@ -132,7 +141,7 @@ func isFinalChangeResult(err error) bool {
 	return slices.Contains(finalCodes, status.Code(err)) || apierror.GetReason(err) == apierror.UpgradeIncomplete
 }
 
-// callEveryMember returns the first final result, or else the errors of all members.
+// callEveryMember returns the first final result or STALE_REQUEST, or else the errors of all members.
 func (d *Dialer) callEveryMember(ctx context.Context, viewIndex int, request *membershippb.ChangeMembersRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, memberCallTimeout)
 	defer cancel()
@@ -144,7 +153,7 @@ func (d *Dialer) callEveryMember(ctx context.Context, viewIndex int, request *me
 	var messages []error
 	for range names {
 		err := <-results
-		if isFinalChangeResult(err) {
+		if isFinalChangeResult(err) || apierror.GetReason(err) == apierror.StaleRequest {
 			return err
 		}
 		messages = append(messages, errors.New(apierror.FromError(err).Message))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -97,11 +98,16 @@ func (s *memberService) ChangeMembers(ctx context.Context, request *membershippb
 			return view, err
 		}
 		err := n.checkChange(n.GetMembers().WithView(n.getViewIndex(), view), change)
+		version := view.GetVersion()
 		if err == nil {
 			view, err = view.Apply(change)
 		}
 		if err != nil {
 			return view, status.Error(codes.InvalidArgument, err.Error())
+		}
+		if request.ExpectedVersion != nil && *request.ExpectedVersion < version && view.GetVersion() != version {
+			stale := apierror.New(apierror.StaleRequest, "expected_version is %d, but the view has version %d", *request.ExpectedVersion, version)
+			return view, stale.With(apierror.KeyValue, strconv.FormatUint(version, 10))
 		}
 		return view, nil
 	})

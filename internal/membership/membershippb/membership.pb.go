@@ -467,12 +467,15 @@ func (x *GetClusterFileResponse) GetViews() *MembershipViews {
 }
 
 type ChangeMembersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Add           *MembershipMember      `protobuf:"bytes,1,opt,name=add,proto3" json:"add,omitempty"`
-	Remove        string                 `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
-	IsGateway     bool                   `protobuf:"varint,3,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Add       *MembershipMember      `protobuf:"bytes,1,opt,name=add,proto3" json:"add,omitempty"`
+	Remove    string                 `protobuf:"bytes,2,opt,name=remove,proto3" json:"remove,omitempty"`
+	IsGateway bool                   `protobuf:"varint,3,opt,name=is_gateway,json=isGateway,proto3" json:"is_gateway,omitempty"`
+	// If the view has a later version, a request that would change it fails with STALE_REQUEST, whose value is that version.
+	// So a delayed attempt undoes no later change.
+	ExpectedVersion *uint64 `protobuf:"varint,10,opt,name=expected_version,json=expectedVersion,proto3,oneof" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ChangeMembersRequest) Reset() {
@@ -524,6 +527,13 @@ func (x *ChangeMembersRequest) GetIsGateway() bool {
 		return x.IsGateway
 	}
 	return false
+}
+
+func (x *ChangeMembersRequest) GetExpectedVersion() uint64 {
+	if x != nil && x.ExpectedVersion != nil {
+		return *x.ExpectedVersion
+	}
+	return 0
 }
 
 type ChangeMembersResponse struct {
@@ -611,12 +621,15 @@ const file_membership_proto_rawDesc = "" +
 	"\x15GetClusterFileRequest\"d\n" +
 	"\x16GetClusterFileResponse\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x120\n" +
-	"\x05views\x18\x02 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05views\"|\n" +
+	"\x05views\x18\x02 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05views\"\xc1\x01\n" +
 	"\x14ChangeMembersRequest\x12-\n" +
 	"\x03add\x18\x01 \x01(\v2\x1b.genpin.v1.MembershipMemberR\x03add\x12\x16\n" +
 	"\x06remove\x18\x02 \x01(\tR\x06remove\x12\x1d\n" +
 	"\n" +
-	"is_gateway\x18\x03 \x01(\bR\tisGateway\"I\n" +
+	"is_gateway\x18\x03 \x01(\bR\tisGateway\x12.\n" +
+	"\x10expected_version\x18\n" +
+	" \x01(\x04H\x00R\x0fexpectedVersion\x88\x01\x01B\x13\n" +
+	"\x11_expected_version\"I\n" +
 	"\x15ChangeMembersResponse\x120\n" +
 	"\x05views\x18\x01 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05views2\x92\x02\n" +
 	"\x11MembershipService\x12R\n" +
@@ -678,6 +691,7 @@ func file_membership_proto_init() {
 	if File_membership_proto != nil {
 		return
 	}
+	file_membership_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
