@@ -48,3 +48,10 @@ type bulkAdmission struct {
 func (a bulkAdmission) CheckWritable() error { return a.checkWritablePartition(a.bulk) }
 
 func (a bulkAdmission) CheckSets() error { return a.sets.checkSets() }
+
+func (a bulkAdmission) WaitForEarlierWrites(ctx context.Context) error {
+	if _, err := a.cuts.SyncHead(ctx); err != nil {
+		return err
+	}
+	return a.bulk.groups.epochBarrier.waitUntilPassed(ctx)
+}

@@ -90,6 +90,9 @@
 // then claims. Each leader then commits an entry without events, which tells later leaders that the check has passed.
 // From that entry's cut on, these disks are the right ones, and any that they have replaced are old.
 //
+// An entry that the head does not cover may have been acknowledged before a rollback, and the new epoch cuts it again.
+// So no node saves a write in an epoch before the cuts cover what the partitions had (epochBarrier).
+//
 // A sequencer with empty disks looks like a new cluster. So a history is recorded in the backup location before its
 // first acknowledgement, and begins only if that has nothing of the cluster, or a restore that has not been used.
 //

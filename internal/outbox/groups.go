@@ -29,6 +29,7 @@ type groups struct {
 	// remoteCuts is cuts outside set 0, and otherwise nil.
 	remoteCuts   *cutlog.Remote
 	epochClaimer *epochClaimer
+	epochBarrier *epochBarrier
 	// sequencer and bulk are nil outside set 0.
 	sequencer *sequencerMember
 	bulk      *partitionMember
@@ -99,6 +100,7 @@ func newGroups(env *environment) (*groups, error) {
 	}
 	g.flusher = &flusher{cutInterval: outbox.CutInterval, link: g.link, signal: make(chan struct{}, 1)}
 	g.epochClaimer = &epochClaimer{groups: g, failures: map[string]error{}}
+	g.epochBarrier = newEpochBarrier(g)
 	for index := range outbox.PartitionCount + 1 {
 		if err := g.addPartition(env, index); err != nil {
 			return nil, err

@@ -152,6 +152,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	genpinv1.RegisterOutboxServiceServer(n.GRPC, control)
 	genpinv1.RegisterIndexLogServiceServer(n.GRPC, newIndexLogService(appends.appendService))
 	outboxpb.RegisterBackupLocationServiceServer(n.GRPC, archiver.NewMarkerService())
+	outboxpb.RegisterEpochBarrierServiceServer(n.GRPC, groups.epochBarrier)
 	outboxpb.RegisterOutboxPeerServiceServer(n.GRPC, &peerService{
 		node: env.node, tailCutCount: env.options.tailCutCount,
 		groups: groups, feed: health.feed,
@@ -164,7 +165,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		n.Serve, health.feed.Run, health.confirmPeriodically, health.sendHeartbeats,
 		func(ctx context.Context) error { return maintenance.discardPinningTransactions(ctx, disk) },
 		disk.run, sets.run, maintenance.trimLogs, maintenance.expireIdleState, groups.restoreStreams,
-		archiver.WriteSegments, archiver.RemoveSegments, groups.monitorLogs, control.erasure.run,
+		archiver.WriteSegments, archiver.RemoveSegments, groups.monitorLogs, groups.epochBarrier.run, control.erasure.run,
 	}
 	for _, member := range groups.livePartitions {
 		tasks = append(tasks, member.commitEpochMarkers)

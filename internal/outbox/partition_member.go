@@ -227,12 +227,20 @@ func (m *partitionMember) waitForTermEnd(ctx context.Context, term *leaderTerm) 
 	return wait.Receive(ctx, term.lastProposal.Done())
 }
 
-// lockTermForAppend is lockTerm, but first waits until the partition's uncut entries are within their bound.
+// lockTermForAppend is lockTerm, but first waits until the partition's uncut entries are within their bound, and the
+// epochBarrier is passed.
 func (m *partitionMember) lockTermForAppend(ctx context.Context) (*leaderTerm, error) {
 	for {
 		term, err := m.lockTerm(ctx)
 		if err != nil {
 			return nil, err
+		}
+		if !m.groups.epochBarrier.isPassed() {
+			m.leaderMutex.Unlock()
+			if err := m.groups.epochBarrier.waitUntilPassed(ctx); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		byteCount := term.GetByteCount()
 		hasCapacity := func(head *cutlog.Head) bool {

@@ -43,15 +43,20 @@ func TestCounterexampleOfAFounderThatReturnsAlone(t *testing.T) {
 	t.Parallel()
 	shape := cluster.Shape{OutboxSetCount: 2}
 	for _, founders := range [][]string{{"outbox-0"}, {"outbox-1"}, {"coordinator-0"}, {"outbox-0", "outbox-1", "coordinator-0"}} {
-		for _, isEmpty := range []bool{false, true} {
-			t.Run(fmt.Sprintf("%v empty=%t", founders, isEmpty), func(t *testing.T) {
+		for _, fault := range []string{"old disk", "empty disk", "old disk without the backup location"} {
+			// Founders of both roles confirm each other if they cannot read the record, and must then be erased.
+			hasBucket := !strings.Contains(fault, "without")
+			if !hasBucket && len(founders) > 1 {
+				continue
+			}
+			t.Run(fmt.Sprint(founders, " ", fault), func(t *testing.T) {
 				runMembershipScenario(t, shape, func(c *lostMemberCluster) {
 					c.requireService()
 					time.Sleep(3 * time.Second)
 					disks := map[string]*simdisk.Disk{}
 					var members []string
 					for _, name := range founders {
-						if disks[name] = c.CopyDisk(name); isEmpty {
+						if disks[name] = c.CopyDisk(name); fault == "empty disk" {
 							disks[name] = simdisk.New()
 						}
 					}
@@ -62,7 +67,17 @@ func TestCounterexampleOfAFounderThatReturnsAlone(t *testing.T) {
 						}
 						members = append(members, name, name+"-a", name+"-b")
 					}
+					countElections := func() (count int) {
+						for _, name := range founders {
+							count += strings.Count(c.ReadLog(name), "elected leader")
+						}
+						return count
+					}
+					electionCount := countElections()
+					c.Platform.Bucket.SetAvailable(hasBucket)
 					returnDisks(c.Cluster, disks, 3*time.Second)
+					c.Platform.Bucket.SetAvailable(true)
+					require.Equal(c.T, electionCount, countElections(), "a founder has elected itself")
 					c.requireService()
 					c.WaitUntilServing(members...)
 					// The founders vote again, in the groups of the others.

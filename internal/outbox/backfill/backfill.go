@@ -77,6 +77,8 @@ type Admission interface {
 	CheckWritable() error
 	// CheckSets returns an error while another set has no serving node.
 	CheckSets() error
+	// WaitForEarlierWrites returns once the cuts cover every live write from before the current epoch.
+	WaitForEarlierWrites(ctx context.Context) error
 	// CheckSchema runs encode, and returns its refusal only under rules that were read linearizably.
 	CheckSchema(ctx context.Context, encode func(ingest.Rules) *apierror.Error) error
 }

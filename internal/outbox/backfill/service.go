@@ -25,6 +25,10 @@ func (s *Service) BeginBackfill(ctx context.Context, request *genpinv1.BeginBack
 	}
 	state, _, err := router.CallUnary(ctx, s.config.SequencerRoute, request, func() (*genpinv1.BackfillState, error) {
 		s.waitForInternalBackfill(ctx, request.Store)
+		// A live write that is cut after the backfill's beginning wins over its chunks.
+		if err := s.config.Admission.WaitForEarlierWrites(ctx); err != nil {
+			return nil, err
+		}
 		head, err := s.config.Sequencer.CommitCommand(ctx, func(draft *sequencer.Draft) error {
 			// No cut is committed while a draft is edited, so the backfill cannot end between this check and BeginBackfill.
 			// The first release let an open backfill have the name of an ended one, and such a backfill can be resumed.
