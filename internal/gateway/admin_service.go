@@ -40,8 +40,8 @@ func forwardToOutbox[Request, Response any](ctx context.Context, s *adminService
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, outboxTimeout)
 	defer cancel()
-	nodes := s.node.GetMembers().OutboxSets[0].ListMembers()
 	for {
+		nodes := s.node.GetMembers().OutboxSets[0].ListMembers()
 		index := s.outboxIndex.Load()
 		spec := nodes[index%uint32(len(nodes))]
 		connection, err := s.node.DialNode(spec.Name, spec.Address)

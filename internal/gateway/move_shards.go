@@ -39,9 +39,10 @@ func forwardToCoordinator[Client, Request, Response any](
 ) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, coordinatorTimeout)
 	defer cancel()
-	members := s.node.GetMembers().Coordinators.ListMembers()
-	for index := 0; ; index = (index + 1) % len(members) {
-		connection, err := s.node.Dial(members[index].Name)
+	for attempt := 0; ; attempt++ {
+		members := s.node.GetMembers().Coordinators.ListMembers()
+		member := members[attempt%len(members)]
+		connection, err := s.node.DialNode(member.Name, member.Address)
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +57,7 @@ func forwardToCoordinator[Client, Request, Response any](
 			return nil, err
 		}
 		if wait.Sleep(ctx, coordinatorRetryDelay) != nil {
-			return nil, apierror.New(apierror.CoordinatorUnavailable, "no coordinator completed the call; the last was %s: %v", members[index].Name, failure)
+			return nil, apierror.New(apierror.CoordinatorUnavailable, "no coordinator completed the call; the last was %s: %v", member.Name, failure)
 		}
 	}
 }
