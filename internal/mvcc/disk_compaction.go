@@ -25,7 +25,7 @@ const (
 type compactionPolicy struct {
 	segmentBytes, garbageLimit                int64
 	collectedTombstones, rememberedGeneration uint64
-	// erasureGeneration is the requested one, as far as the floor allows. filterGeneration is that of the RowFilter.
+	// erasureGeneration is the result of getPendingErasure. filterGeneration is that of the RowFilter.
 	erasureGeneration, filterGeneration uint64
 	// oldestNumber is set by selectVictims. Removals that concern only older segments are garbage.
 	oldestNumber uint32
@@ -37,7 +37,7 @@ func (e *DiskEngine) getCompactionPolicy() compactionPolicy {
 		garbageLimit:         e.garbageLimit,
 		collectedTombstones:  e.collectedTombstones.Load(),
 		rememberedGeneration: e.rememberedGeneration.Load(),
-		erasureGeneration:    min(e.erasure.requestedGeneration.Load(), e.floor.Load()),
+		erasureGeneration:    e.getPendingErasure(),
 		filterGeneration:     e.getRowFilter().Generation,
 	}
 }

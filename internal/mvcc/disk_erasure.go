@@ -36,7 +36,7 @@ func (e *DiskEngine) RequestErasure(generation uint64) {
 // each tombstone that a backfill or RememberChanges keeps. It is safe for concurrent use.
 func (e *DiskEngine) GetErasedGeneration() uint64 { return e.erasure.erasedGeneration.Load() }
 
-// SetRowFilter applies filter to whatever later flushes write, and makes the older segments due at filter.Generation.
+// SetRowFilter applies filter to whatever later flushes write, and makes the older segments due for the next erasure.
 // It must be called again after each load, before the first Freeze.
 func (e *DiskEngine) SetRowFilter(filter RowFilter) { e.erasure.filter.Store(&filter) }
 
@@ -57,26 +57,42 @@ func lowerGeneration(oldest *uint64, generation uint64) {
 // isAtOrBelow reports whether generation, in which 0 means none, is at or below limit.
 func isAtOrBelow(generation, limit uint64) bool { return generation != 0 && generation <= limit }
 
-// isErasureDue reports whether compacting s removes data that has ended at or below the requested generation.
+// getErasedGeneration returns a generation such that s has nothing that ended at or below it. It ignores the tombstones
+// above tombstoneLimit. filterGeneration is that of the RowFilter.
+func (s *segment) getErasedGeneration(filterGeneration, tombstoneLimit uint64) uint64 {
+	erased := uint64(maxGeneration)
+	if s.oldestReplacement != 0 {
+		erased = s.oldestReplacement - 1
+	}
+	if isAtOrBelow(s.oldestTombstone, tombstoneLimit) {
+		erased = min(erased, s.oldestTombstone-1)
+	}
+	if s.filterGeneration < filterGeneration {
+		// The engine does not know the generations of the earlier filters.
+		erased = min(erased, s.filterGeneration)
+	}
+	return erased
+}
+
+// isErasureDue reports whether s holds the requested erasure back, with anything that a compaction removes.
 func (p compactionPolicy) isErasureDue(s *segment) bool {
-	tombstoneLimit := min(p.erasureGeneration, p.collectedTombstones, p.rememberedGeneration)
-	isUnfiltered := s.filterGeneration < p.filterGeneration && p.filterGeneration <= p.erasureGeneration
-	return isUnfiltered || isAtOrBelow(s.oldestReplacement, p.erasureGeneration) || isAtOrBelow(s.oldestTombstone, tombstoneLimit)
+	return s.getErasedGeneration(p.filterGeneration, min(p.collectedTombstones, p.rememberedGeneration)) < p.erasureGeneration
+}
+
+// getPendingErasure returns the requested generation as far as the floor allows, or 0 if that is erased.
+func (e *DiskEngine) getPendingErasure() uint64 {
+	generation := min(e.erasure.requestedGeneration.Load(), e.floor.Load())
+	if generation <= e.GetErasedGeneration() {
+		return 0
+	}
+	return generation
 }
 
 // recordErasure follows the removal of the flush's obsolete files.
 func (f *Flush) recordErasure() {
 	erased := f.floor
 	for _, s := range f.engine.view.Load().segments {
-		for _, generation := range []uint64{s.oldestReplacement, s.oldestTombstone} {
-			if generation != 0 {
-				erased = min(erased, generation-1)
-			}
-		}
-		if s.filterGeneration < f.filter.Generation {
-			// The engine does not know the generations of the earlier filters.
-			erased = min(erased, s.filterGeneration)
-		}
+		erased = min(erased, s.getErasedGeneration(f.filter.Generation, maxGeneration))
 	}
 	erasure := &f.engine.erasure
 	erasure.erasedGeneration.Store(max(erased, erasure.erasedGeneration.Load()))

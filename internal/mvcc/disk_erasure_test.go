@@ -112,3 +112,31 @@ func TestRememberedTombstoneHoldsTheErasureBack(t *testing.T) {
 	require.NotContains(t, f.listMarkers(), "<key>")
 	require.NotContains(t, f.listMarkers(), "<value>")
 }
+
+// Each round is requested at a floor above the last write, with or without a filter that is newer than the round.
+func TestRoundsOfAnIdleEngineEnd(t *testing.T) {
+	f := newDiskFixture(t, vfs.NewMem())
+	for round := range 24 {
+		f.generation++
+		marker := fmt.Sprintf("<value%d>", round)
+		for index := range 300 * f.random.IntN(3) {
+			f.apply("hub", fmt.Sprint(f.random.IntN(2000)), fmt.Appendf(nil, "%50d", index))
+		}
+		f.apply("hub", "erased", []byte(marker))
+		f.flush()
+		require.Contains(t, f.listMarkers(), marker)
+		f.generation++
+		f.apply("hub", "erased", nil)
+		f.disk.RememberChanges(f.generation)
+		requested := f.generation + 1
+		f.generation += 2
+		f.collect(f.generation)
+		if f.random.IntN(2) == 0 {
+			f.disk.SetRowFilter(mvcc.RowFilter{Generation: f.generation, FilterValue: func(_, _, value []byte) ([]byte, bool) { return value, true }})
+		}
+		f.eraseThrough(requested)
+		require.GreaterOrEqual(t, f.disk.GetErasedGeneration(), requested, "round %d", round)
+		require.NotContains(t, f.listMarkers(), marker)
+	}
+	f.requireSameContents()
+}

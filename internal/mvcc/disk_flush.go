@@ -85,7 +85,8 @@ func (f *Flush) Run(options FlushOptions) (manifest []byte, err error) {
 	if err := f.writeMemtable(r); err != nil {
 		return nil, err
 	}
-	r.firstReplacement = f.lastGeneration
+	// A compaction replaces no value. Only a later write can, and that is above the floor also in an idle shard.
+	r.firstReplacement = max(f.lastGeneration, f.floor+1)
 	maxMovedBytes := min(max(movedBytesFactor*r.writtenBytes, f.policy.segmentBytes), options.GetSpareBytes())
 	victims := f.policy.selectVictims(e.view.Load().segments, maxMovedBytes)
 	if err := r.moveBlocks(victims); err != nil {
