@@ -46,12 +46,11 @@ func (s *appendService) Erase(ctx context.Context, request *genpinv1.EraseReques
 	if err != nil {
 		return nil, err
 	}
-	preparation := &genpinv1.PrepareErasureRequest{EntityIds: request.EntityIds}
 	if err := format.Require(head.FormatVersion, format.V5, "source_marker"); err != nil {
 		if request.SourceMarker != 0 {
 			return nil, err
 		}
-		if err := s.prepareErasure(ctx, preparation); err != nil {
+		if err := s.prepareErasure(ctx, request, converted); err != nil {
 			return nil, err
 		}
 		return s.Append(ctx, converted)
@@ -60,7 +59,7 @@ func (s *appendService) Erase(ctx context.Context, request *genpinv1.EraseReques
 	target := s.groups.partitionRoutes[binary.BigEndian.Uint64(call.digest)%uint64(s.node.Config.Outbox.PartitionCount)]
 	forwarded := &genpinv1.EraseRequest{EntityIds: request.EntityIds, SourceMarker: call.marker}
 	response, address, err := router.CallUnary(ctx, target.Route, forwarded, func() (*genpinv1.AppendResponse, error) {
-		if err := s.prepareErasure(ctx, preparation); err != nil {
+		if err := s.prepareErasure(ctx, request, converted); err != nil {
 			return nil, err
 		}
 		return s.appendErasure(ctx, target.partition, converted, call)
@@ -100,9 +99,26 @@ func (s *appendService) appendErasure(
 	return pending.waitForResponse(ctx)
 }
 
+// checkErasure returns the error with which the encoding of converted, a result of ConvertEraseRequest, would fail.
+func (s *appendService) checkErasure(ctx context.Context, converted *genpinv1.AppendRequest) error {
+	release, err := s.admission.admitAppend(converted)
+	if err != nil {
+		return err
+	}
+	defer release()
+	encoder := ingest.AcquireEncoder(s.layout)
+	defer encoder.Release()
+	return s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.CheckErasure(rules, converted) })
+}
+
 // prepareErasure returns once no graph host in sync is still searching for the entities' rows. It ignores a host that it
-// cannot find or reach: that one searches when it applies the erasure, and falls behind meanwhile.
-func (s *appendService) prepareErasure(ctx context.Context, request *genpinv1.PrepareErasureRequest) error {
+// cannot find or reach: that one searches when it applies the erasure, and falls behind meanwhile. No host works for a call
+// that is refused.
+func (s *appendService) prepareErasure(ctx context.Context, call *genpinv1.EraseRequest, converted *genpinv1.AppendRequest) error {
+	if err := s.checkErasure(ctx, converted); err != nil {
+		return err
+	}
+	request := &genpinv1.PrepareErasureRequest{EntityIds: call.EntityIds}
 	hosts := map[string]*genpinv1.ReplicaStatus{}
 	for _, replica := range clusterstatus.FetchLeader(ctx, s.node).GetReplicas() {
 		identity := replica.Report.GetIdentity()

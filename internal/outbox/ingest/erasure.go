@@ -34,6 +34,22 @@ func ConvertEraseRequest(request *genpinv1.EraseRequest) (*genpinv1.AppendReques
 	return &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{transaction}}, nil
 }
 
+// CheckErasure returns an error, in the terms of the Erase call, if EncodeAppend would refuse converted, a result of
+// ConvertEraseRequest. It leaves the body undefined.
+func (e *Encoder) CheckErasure(rules Rules, converted *genpinv1.AppendRequest) *apierror.Error {
+	e.reset()
+	events := converted.Transactions[0].Events
+	for index, event := range events {
+		if err := e.addEvent(rules, event, 0); err != nil {
+			return err
+		}
+		if e.GetSize() > limits.MaxEncodedAppendBytes {
+			return apierror.NewLimitExceeded("entity_ids", len(events), index, "ids, each of which is stored for every graph shard")
+		}
+	}
+	return nil
+}
+
 // checkErasureSupport refuses an erasure unless every store applies it.
 func (r Rules) checkErasureSupport() *apierror.Error {
 	if err := format.Require(r.FormatVersion, format.V4, erasureField); err != nil {

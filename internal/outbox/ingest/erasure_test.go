@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +14,29 @@ import (
 	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/schema"
 )
+
+func TestCheckErasureNamesTheNumberOfIDsThatFit(t *testing.T) {
+	config := &cluster.Config{}
+	for _, kind := range cluster.StoreKinds {
+		config.GetStore(kind).ShardCount = 1024
+	}
+	encoder := AcquireEncoder(entry.NewLayout(config))
+	defer encoder.Release()
+	rules := Rules{Schema: schema.NewIndex(&genpinv1.Schema{}), FormatVersion: format.V4}
+	convertIDs := func(count int) *genpinv1.AppendRequest {
+		converted, err := ConvertEraseRequest(&genpinv1.EraseRequest{EntityIds: slices.Repeat([]string{strings.Repeat("x", 1000)}, count)})
+		require.NoError(t, err)
+		return converted
+	}
+	const fittingCount = 48
+	require.Nil(t, encoder.CheckErasure(rules, convertIDs(fittingCount)))
+	require.Nil(t, encoder.EncodeAppend(rules, convertIDs(fittingCount), 0))
+	require.NotNil(t, encoder.EncodeAppend(rules, convertIDs(fittingCount+1), 0))
+	failure := encoder.CheckErasure(rules, convertIDs(fittingCount+1))
+	require.Equal(t, apierror.LimitExceeded, failure.Reason)
+	require.Equal(t, "entity_ids", failure.Metadata[apierror.KeyField])
+	require.ErrorContains(t, failure, "the limit is 48")
+}
 
 func TestErasureIsRefusedUnlessEveryStoreAppliesIt(t *testing.T) {
 	config := &cluster.Config{}
