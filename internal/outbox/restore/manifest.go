@@ -24,6 +24,10 @@ func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut
 	genesis.TrimGeneration = oldestBackup
 	genesis.Schema = schema
 	genesis.Sources = cut.Sources
+	if cut.Erasure != nil {
+		// The copies of the backups and of the archive have the deleted values too. The first tick begins a round.
+		genesis.Erasure = &genpinv1.ErasureSchedule{ErasedAgeMs: cut.Erasure.ErasedAgeMs}
+	}
 	if cut.OpenGeneration != 0 {
 		genesis.OpenGeneration = generation
 	}
