@@ -17,6 +17,19 @@ def test_the_call_and_the_event_erase_an_entity(client: genpin.Client) -> None:
     assert list(context.features_by_entity) == ["erased-carl"]
 
 
+def test_erasure_deletes_a_marked_key(client: genpin.Client) -> None:
+    client.extend_schema({}, unique_keys=["erased_phone"])
+    marks = [
+        genpin.mark_invalid(genpin.put_key("erased_phone", number, entity_id), "the number has no country")
+        for number, entity_id in [("555", "erased-dora"), ("556", "x" * 1025)]
+    ]
+    session = client.session()
+    client.open_producer("erased-keys").append(marks)
+    session.observe(client.erase("erased-dora"))
+    context = session.get_context(walk=genpin.Walk(genpin.Key("erased_phone", "555")))
+    assert context.keys["erased_phone", "555"] is None
+
+
 def test_the_document_cache_forgets_its_bodies_after_an_hour() -> None:
     cache = genpin.DocumentCache()
     key = (1, "article", 7)

@@ -19,6 +19,8 @@ from genpin.v1 import append_pb2, common_pb2
 
 Event = append_pb2.Event
 
+_MAX_ID_BYTES = 1024
+
 
 def put_features(entity_id: ID, group: str, values: Mapping[str, Any]) -> Event:
     """Replace one feature group of an entity. None is null; a column without an entry is missing."""
@@ -150,6 +152,7 @@ def mark_invalid(put: Event, cause: str, row: str = "", column: str = "") -> Eve
     """Replace the item that put would write with a mark, so that the reads which need it raise InvalidItemError.
 
     Only the key of put is used, as in mark_invalid(put_node("phone-1", "device"), "the price is NaN").
+    The mark of a put_key also keeps its entity_id, so that the erasure of that entity deletes it.
     """
     mark = append_pb2.MarkInvalid(row=row, column=column, cause=cause)
     item = mark.item
@@ -171,6 +174,8 @@ def mark_invalid(put: Event, cause: str, row: str = "", column: str = "") -> Eve
             mark.store = common_pb2.STORE_GRAPH
             item.id = put.put_key.value
             item.key_name = put.put_key.name
+            if len(put.put_key.entity_id.encode()) <= _MAX_ID_BYTES:
+                item.target_id = put.put_key.entity_id
         case "put_document" | "put_document_with_properties":
             mark.store = common_pb2.STORE_DOCUMENT
             item.id = put.put_document.id or put.put_document_with_properties.id
