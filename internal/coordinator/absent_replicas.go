@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -38,4 +39,24 @@ func (p *publisher) listAbsentReplicas(config *cluster.Config, now time.Duration
 		}
 	}
 	return statuses
+}
+
+// listErasureHolders returns CoordinatorStatus.erasure_holders, by name. A host whose shards were moved while it was down still
+// has their data. Only a drain says that it will not return.
+func (p *publisher) listErasureHolders(config *cluster.Config) (holders []*genpinv1.ErasureHolder) {
+	for _, storeHosts := range p.describePlacement(config).hosts {
+		for _, known := range storeHosts {
+			var cause string
+			if h := p.hosts[known.Name]; h != nil && h.isConnected {
+				cause = h.erasureObstacle
+			} else if !known.IsDrained {
+				cause = "it does not report; start it, or wipe its disk and run `genpin shards drain " + known.Name + "`"
+			}
+			if cause != "" {
+				holders = append(holders, &genpinv1.ErasureHolder{Name: known.Name, Cause: cause})
+			}
+		}
+	}
+	slices.SortFunc(holders, func(a, b *genpinv1.ErasureHolder) int { return cmp.Compare(a.Name, b.Name) })
+	return holders
 }

@@ -59,3 +59,24 @@ func TestDisconnectedReplicaIsObsoleteOnceDrained(t *testing.T) {
 		require.False(t, h.isObsolete(replaced), "the host is to hold the shard")
 	}
 }
+
+func TestHostHoldsErasureBackUntilItReportsNoObstacleOrIsDrained(t *testing.T) {
+	h := newMoveHarness(t)
+	listHolders := func() (names []string) {
+		for _, holder := range h.listErasureHolders(&cluster.Config{}) {
+			names = append(names, holder.Name)
+		}
+		return names
+	}
+	require.Empty(t, listHolders())
+	require.NoError(t, h.recordHostReport(h.hosts["new"], &genpinv1.HostReport{ErasureObstacle: "it is deleting a shard"}, h.now))
+	require.Equal(t, []string{"new"}, listHolders())
+	h.reportHost("new", 0, nil)
+
+	h.disconnectHost(h.hosts["old"], h.now)
+	h.advanceMoves(&genpinv1.Placement{Hosts: map[string]*genpinv1.HostPlacement{"old": {Store: graphStore}}}, h.now)
+	h.progress.advanceTime(h.now + 2*disconnectedReplicaRetention)
+	require.Equal(t, []string{"old"}, listHolders())
+	h.advanceMoves(&genpinv1.Placement{Hosts: map[string]*genpinv1.HostPlacement{"old": {Store: graphStore, IsDrained: true}}}, h.now)
+	require.Empty(t, listHolders())
+}

@@ -12,9 +12,10 @@ import (
 type host struct {
 	identity *genpinv1.ReplicaIdentity
 	// isMovable is false for a replica that cannot be given or relieved of shards.
-	isMovable     bool
-	canSplit      bool
-	splitObstacle string
+	isMovable       bool
+	canSplit        bool
+	splitObstacle   string
+	erasureObstacle string
 	// initialShards are those of the host's cluster file, and configuredShards the same at the store's split count.
 	initialShards    []uint32
 	configuredShards []uint32
@@ -94,6 +95,7 @@ func (p *progress) recordHostReport(h *host, report *genpinv1.HostReport, now ti
 	h.placementVersion = report.PlacementVersion
 	h.reportTime = now
 	h.splitObstacle = report.SplitObstacle
+	h.erasureObstacle = report.ErasureObstacle
 	for index, entry := range entries {
 		r := h.replicas[index]
 		if r.heldSplitCount != entry.SplitCount {

@@ -184,5 +184,6 @@ func (c *coordinator) getStatus() *genpinv1.CoordinatorStatus {
 		}
 	}
 	status.Replicas = append(status.Replicas, l.publisher.listAbsentReplicas(c.node.Config, now)...)
+	status.ErasureHolders = l.publisher.listErasureHolders(c.node.Config)
 	return status
 }

@@ -25,6 +25,7 @@
 //   - A partition's leader commits a boundary entry. Each member begins a new log file with it, and takes a snapshot
 //     there, so ordinary trimming removes all earlier files.
 //   - A host waits until it has collected through R, begins a new commit log file, and replaces its checkpoints and segments.
+//     It is also a holder while it has data of no shard, or does not report and is not drained.
 //   - A shard's backup writer writes full backups until the older ones are no longer retained. So no backup is removed
 //     that ordinary retention would keep.
 //   - The archive begins a segment with R, and ordinary trimming removes the earlier ones once the backups have passed it.

@@ -59,6 +59,9 @@ func findHolders(status *genpinv1.ClusterStatus, outboxNames []string, round uin
 	holders.addOutboxNodes(status.OutboxNodes, outboxNames)
 	if leader := status.FindLeader(); leader != nil {
 		holders.addReplicas(leader.Replicas, status.OutboxNodes)
+		for _, host := range leader.ErasureHolders {
+			holders.addHolder(host.Name, host.Cause)
+		}
 	} else {
 		holders.addHolder(coordinatorsName, "no coordinator leads, so the state of the store hosts is unknown")
 	}

@@ -14,6 +14,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/store/host"
+	"github.com/bilmora/genpin/internal/store/local"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -69,15 +70,35 @@ func checkDocumentBackend(backend storekit.Backend, declaredMissing []cluster.Ca
 }
 
 func (s adapterStorage) RemoveBackend(ctx context.Context, shard cluster.ShardID, backend storekit.Backend) error {
+	if err := emptyBackend(ctx, backend); err != nil {
+		return err
+	}
+	if err := s.record.setHeld(shard.Pack(), false); err != nil {
+		return err
+	}
+	if err := backend.Close(); err != nil {
+		// No method may follow Close, and the data is gone.
+		s.record.node.Logger.Warn("cannot close the backend of a removed shard", "shard", shard, "error", err)
+	}
+	return nil
+}
+
+func emptyBackend(ctx context.Context, backend storekit.Backend) error {
 	// Load must be the first writer method, and the shard may have been stopped before its own call returned.
-	_, err := backend.Load(ctx)
-	if err == nil || errors.Is(err, storekit.ErrCorrupt) {
-		err = backend.Restore(ctx, &genpinv1.ReplicaState{}, func() ([]byte, error) { return nil, io.EOF })
+	if _, err := backend.Load(ctx); err != nil && !errors.Is(err, storekit.ErrCorrupt) {
+		return err
 	}
-	if err == nil {
-		err = s.record.setHeld(shard.Pack(), false)
+	return backend.Restore(ctx, &genpinv1.ReplicaState{}, func() ([]byte, error) { return nil, io.EOF })
+}
+
+func (adapterStorage) DiscoverShards(context.Context) ([]cluster.ShardID, error) { return nil, nil }
+
+// RemoveStrayData removes the files of a built-in engine that the host had before.
+func (s adapterStorage) RemoveStrayData(context.Context) error {
+	if err := local.RemoveFiles(s.record.node.FS, s.record.node.Directory); err != nil {
+		return fmt.Errorf("it cannot delete the files of its previous engine: %w", err)
 	}
-	return errors.Join(err, backend.Close())
+	return nil
 }
 
 func (adapterStorage) Commit(ctx context.Context, backends []storekit.Backend, batches []*genpinv1.CommitBatch, _ bool, results []error) {

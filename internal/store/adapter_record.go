@@ -38,6 +38,17 @@ func loadAdapterRecord(n *node.Node) (*adapterRecord, error) {
 	return record, record.saveFile()
 }
 
+// checkNoAdapterData returns an error if the directory of n, which has a built-in engine, has the record of an earlier one
+// with shards. The host cannot reach that data.
+func checkNoAdapterData(n *node.Node) error {
+	record := &adapterRecord{node: n}
+	data, err := wal.ReadFile(n.FS, record.getPath())
+	if errors.Is(err, fs.ErrNotExist) || err == nil && json.Unmarshal(data, record) == nil && len(record.HeldShards) == 0 {
+		return nil
+	}
+	return fmt.Errorf("it has had the postgres engine or an adapter; delete its shards in that database, and then the file %s", record.getPath())
+}
+
 func (r *adapterRecord) getPath() string {
 	return r.node.FS.PathJoin(r.node.Directory, adapterRecordFileName)
 }

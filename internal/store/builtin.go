@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -28,7 +27,7 @@ const processorsPerSpanGoroutine = 4
 
 // builtinStorage is the host.Storage of the memory and disk engines.
 type builtinStorage struct {
-	fs      vfs.FS
+	node    *node.Node
 	isGraph bool
 	disk    *local.Disk
 	// index is nil unless this is a document host.
@@ -38,7 +37,7 @@ type builtinStorage struct {
 }
 
 func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err error) {
-	s := &builtinStorage{fs: n.FS, isGraph: n.Spec.Store == cluster.StoreGraph}
+	s := &builtinStorage{node: n, isGraph: n.Spec.Store == cluster.StoreGraph}
 	if engine == cluster.EngineDisk {
 		s.openPool(n)
 		defer s.pool.Close()
@@ -71,7 +70,7 @@ func runBuiltin(ctx context.Context, n *node.Node, engine cluster.Engine) (err e
 	defer checkpointing.Wait()
 	defer cancel()
 	if s.index != nil {
-		return host.Run(ctx, n, documentStorage{s, n})
+		return host.Run(ctx, n, documentStorage{s})
 	}
 	return host.Run(ctx, n, s)
 }
@@ -102,9 +101,9 @@ func (s *builtinStorage) openPool(n *node.Node) {
 func (s *builtinStorage) openEngine(directory string) (mvcc.Engine, error) {
 	switch {
 	case s.pool != nil && s.index != nil:
-		return s.index.NewDiskStore(mvcc.NewDiskEngine(s.pool, s.fs, directory)), nil
+		return s.index.NewDiskStore(mvcc.NewDiskEngine(s.pool, s.node.FS, directory)), nil
 	case s.pool != nil:
-		return mvcc.NewDiskEngine(s.pool, s.fs, directory), nil
+		return mvcc.NewDiskEngine(s.pool, s.node.FS, directory), nil
 	case s.index != nil:
 		return s.index.NewStore(mvcc.NewMemoryEngine()), nil
 	case s.isGraph:
@@ -114,6 +113,15 @@ func (s *builtinStorage) openEngine(directory string) (mvcc.Engine, error) {
 }
 
 func (s *builtinStorage) ListShards() ([]cluster.ShardID, error) { return s.disk.ListShards() }
+
+func (*builtinStorage) DiscoverShards(context.Context) ([]cluster.ShardID, error) { return nil, nil }
+
+func (s *builtinStorage) RemoveStrayData(context.Context) error {
+	if err := s.disk.RemoveUnusedLog(); err != nil {
+		return fmt.Errorf("it cannot delete its commit log: %w", err)
+	}
+	return checkNoAdapterData(s.node)
+}
 
 func (s *builtinStorage) OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
 	return s.disk.OpenBackend(shard), nil

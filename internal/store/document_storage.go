@@ -3,17 +3,13 @@ package store
 import (
 	"context"
 
-	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/store/indexer"
 	"github.com/bilmora/genpin/internal/store/shard"
 	"github.com/bilmora/genpin/storekit"
 )
 
 // documentStorage is the builtinStorage of a document host, which also maintains the index definitions.
-type documentStorage struct {
-	*builtinStorage
-	node *node.Node
-}
+type documentStorage struct{ *builtinStorage }
 
 // StartMaintenance implements host.Maintainer.
 func (s documentStorage) StartMaintenance(listShards func() []*shard.Shard) func(context.Context) error {

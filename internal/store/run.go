@@ -3,7 +3,6 @@ package store
 
 import (
 	"context"
-	"fmt"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -31,16 +30,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	newBackend := func(shard *genpinv1.ShardIdentity) (storekit.Backend, error) {
 		return database.NewBackend(getPostgresName(record, cluster.GetShardID(shard)), shard), nil
 	}
-	return host.Run(ctx, n, postgresStorage{adapterStorage{newBackend, record}})
-}
-
-// getPostgresName returns what a shard's schema is named after: the node if it was set up for that shard alone, and
-// otherwise the node and the shard.
-func getPostgresName(record *adapterRecord, shard cluster.ShardID) string {
-	if record.OnlyShard != nil && shard == (cluster.ShardID{Index: uint32(*record.OnlyShard)}) {
-		return record.node.Name
-	}
-	return fmt.Sprintf("%s_shard_%s", record.node.Name, shard)
+	return host.Run(ctx, n, postgresStorage{adapterStorage{newBackend, record}, database})
 }
 
 // RunAdapter runs a host until ctx ends. It calls newBackend for each shard that the host gets, and closes the results.

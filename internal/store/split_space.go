@@ -38,9 +38,3 @@ func readAvailableMemory() (byteCount uint64, isKnown bool) {
 	}
 	return *memory.MemAvailableBytes, true
 }
-
-// postgresStorage is the adapterStorage of the postgres engine, whose schemas are named after the split count too.
-type postgresStorage struct{ adapterStorage }
-
-// CheckSplitSpace implements host.Splitter. PostgreSQL does not report its free space.
-func (postgresStorage) CheckSplitSpace(uint64) error { return nil }

@@ -5,7 +5,7 @@ Independent testers (models) found both on real processes.
 **K1376.** Erasing a node with 240,000 reversible edges and ids of 1,024 bytes ended its hosts with `record has 1111920033 bytes`, at every start.
 All deletes of a generation are one batch, a batch was one record of the commit log, and a record has at most 1 GiB.
 
-A batch above 64 MiB is now logged as fragments, and replay applies it only with its last one. At format version 4 that begins at 1 GiB, where `d64f3d93` could not go on either.
+A batch above 64 MiB is now logged as fragments, and replay applies it only with its last one. That needs no raise of the format, because `d64f3d93` refuses a directory that this release has opened.
 The `postgres` engine had the same limit in its statements, and now divides them at 16 MiB. Admission counts the size after the expansion. The expansion keeps
 the deletes encoded, without an object for each row, and a repeated erasure of one entity no longer visits its rows again.
 

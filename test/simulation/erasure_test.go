@@ -243,3 +243,40 @@ func TestSlowRoundsAreRecorded(t *testing.T) {
 		e.requireErased(generation, erasureDeadline)
 	})
 }
+
+// The host returns without shards, and must still lose its commit log.
+func TestHostThatMissedTheMoveOfItsShardsHoldsErasureBack(t *testing.T) {
+	runErasureTest(t, 1, cluster.EngineMemory, func(e erasureTest) {
+		const name = "graph-0-1"
+		e.waitForStatus(erasureDeadline, func(status *genpinv1.ErasureStatus) bool { return status.GetErasedGeneration() > 0 })
+		e.Kill(name)
+		command := "shards move --without-replacement --from " + name
+		for _, shard := range e.Config.FindNode(name).Shards {
+			command += fmt.Sprint(" ", shard)
+		}
+		e.WaitForOutput(command, "", "")
+		generation := e.eraseValues()
+		e.waitForStatus(2*erasureDeadline, func(status *genpinv1.ErasureStatus) bool {
+			require.Less(e.T, status.GetErasedGeneration(), generation)
+			return status.GetRoundGeneration() > generation && len(status.Holders) == 1 && status.Holders[0].Name == name
+		})
+		e.Start(name)
+		e.requireErased(generation, erasureDeadline)
+	})
+}
+
+func TestRefusedErasureReachesNoHost(t *testing.T) {
+	runErasureTest(t, 1, cluster.EngineMemory, func(e erasureTest) {
+		var ids []string
+		for index := range 15_000 {
+			ids = append(ids, fmt.Sprintf("%01000d", index))
+		}
+		// The preparation would wait for the paused hosts.
+		e.Pause("graph-0-0")
+		startTime := time.Now()
+		_, err := e.Client.Erase(e.T.Context(), ids...)
+		require.ErrorContains(e.T, err, "entity_ids")
+		require.Less(e.T, time.Since(startTime), time.Second)
+		e.Resume("graph-0-0")
+	})
+}

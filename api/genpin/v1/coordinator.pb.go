@@ -1115,9 +1115,11 @@ type CoordinatorStatus struct {
 	// The sites that have replicas, by name. Empty in a cluster without sites.
 	SiteProgress []*SiteProgress `protobuf:"bytes,31,rep,name=site_progress,json=siteProgress,proto3" json:"site_progress,omitempty"`
 	// One for each store. Every shard number in this status counts those shards.
-	StoreShards   []*StoreShards `protobuf:"bytes,40,rep,name=store_shards,json=storeShards,proto3" json:"store_shards,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreShards []*StoreShards `protobuf:"bytes,40,rep,name=store_shards,json=storeShards,proto3" json:"store_shards,omitempty"`
+	// The hosts that may have data which belongs to none of replicas.
+	ErasureHolders []*ErasureHolder `protobuf:"bytes,50,rep,name=erasure_holders,json=erasureHolders,proto3" json:"erasure_holders,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CoordinatorStatus) Reset() {
@@ -1244,6 +1246,13 @@ func (x *CoordinatorStatus) GetSiteProgress() []*SiteProgress {
 func (x *CoordinatorStatus) GetStoreShards() []*StoreShards {
 	if x != nil {
 		return x.StoreShards
+	}
+	return nil
+}
+
+func (x *CoordinatorStatus) GetErasureHolders() []*ErasureHolder {
+	if x != nil {
+		return x.ErasureHolders
 	}
 	return nil
 }
@@ -1401,7 +1410,7 @@ var File_genpin_v1_coordinator_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
-	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xf1\x06\n" +
+	"\x1bgenpin/v1/coordinator.proto\x12\tgenpin.v1\x1a\x16genpin/v1/common.proto\x1a\x17genpin/v1/erasure.proto\x1a\x17genpin/v1/lineage.proto\x1a\x16genpin/v1/outbox.proto\x1a\x19genpin/v1/placement.proto\x1a\x1egoogle/protobuf/duration.proto\"\xf1\x06\n" +
 	"\rReplicaReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -1499,7 +1508,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\n" +
 	"RouteTable\x123\n" +
 	"\breplicas\x18\x01 \x03(\v2\x17.genpin.v1.ReplicaRouteR\breplicas\"\x1d\n" +
-	"\x1bGetCoordinatorStatusRequest\"\xbb\x05\n" +
+	"\x1bGetCoordinatorStatusRequest\"\xfe\x05\n" +
 	"\x11CoordinatorStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12,\n" +
 	"\x05group\x18\x02 \x01(\v2\x16.genpin.v1.GroupStatusR\x05group\x128\n" +
@@ -1515,7 +1524,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x11placement_version\x18\x16 \x01(\x04R\x10placementVersion\x120\n" +
 	"\asources\x18\x1e \x03(\v2\x16.genpin.v1.SourceStateR\asources\x12<\n" +
 	"\rsite_progress\x18\x1f \x03(\v2\x17.genpin.v1.SiteProgressR\fsiteProgress\x129\n" +
-	"\fstore_shards\x18( \x03(\v2\x16.genpin.v1.StoreShardsR\vstoreShards\"\xd7\x01\n" +
+	"\fstore_shards\x18( \x03(\v2\x16.genpin.v1.StoreShardsR\vstoreShards\x12A\n" +
+	"\x0ferasure_holders\x182 \x03(\v2\x18.genpin.v1.ErasureHolderR\x0eerasureHolders\"\xd7\x01\n" +
 	"\fSiteProgress\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x128\n" +
 	"\n" +
@@ -1583,6 +1593,7 @@ var file_genpin_v1_coordinator_proto_goTypes = []any{
 	(*ShardMove)(nil),                   // 22: genpin.v1.ShardMove
 	(*SourceState)(nil),                 // 23: genpin.v1.SourceState
 	(*StoreShards)(nil),                 // 24: genpin.v1.StoreShards
+	(*ErasureHolder)(nil),               // 25: genpin.v1.ErasureHolder
 }
 var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	2,  // 0: genpin.v1.ReplicaReport.identity:type_name -> genpin.v1.ReplicaIdentity
@@ -1610,23 +1621,24 @@ var file_genpin_v1_coordinator_proto_depIdxs = []int32{
 	23, // 22: genpin.v1.CoordinatorStatus.sources:type_name -> genpin.v1.SourceState
 	13, // 23: genpin.v1.CoordinatorStatus.site_progress:type_name -> genpin.v1.SiteProgress
 	24, // 24: genpin.v1.CoordinatorStatus.store_shards:type_name -> genpin.v1.StoreShards
-	17, // 25: genpin.v1.SiteProgress.round_trip:type_name -> google.protobuf.Duration
-	17, // 26: genpin.v1.SiteProgress.lag:type_name -> google.protobuf.Duration
-	1,  // 27: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
-	17, // 28: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
-	1,  // 29: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
-	5,  // 30: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
-	8,  // 31: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
-	11, // 32: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
-	3,  // 33: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
-	6,  // 34: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
-	9,  // 35: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
-	12, // 36: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
-	33, // [33:37] is the sub-list for method output_type
-	29, // [29:33] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	25, // 25: genpin.v1.CoordinatorStatus.erasure_holders:type_name -> genpin.v1.ErasureHolder
+	17, // 26: genpin.v1.SiteProgress.round_trip:type_name -> google.protobuf.Duration
+	17, // 27: genpin.v1.SiteProgress.lag:type_name -> google.protobuf.Duration
+	1,  // 28: genpin.v1.ReplicaStatus.report:type_name -> genpin.v1.ReplicaReport
+	17, // 29: genpin.v1.ReplicaStatus.report_age:type_name -> google.protobuf.Duration
+	1,  // 30: genpin.v1.CoordinatorService.ReportProgress:input_type -> genpin.v1.ReplicaReport
+	5,  // 31: genpin.v1.CoordinatorService.Confirm:input_type -> genpin.v1.ConfirmRequest
+	8,  // 32: genpin.v1.CoordinatorService.WatchPublications:input_type -> genpin.v1.WatchPublicationsRequest
+	11, // 33: genpin.v1.CoordinatorService.GetCoordinatorStatus:input_type -> genpin.v1.GetCoordinatorStatusRequest
+	3,  // 34: genpin.v1.CoordinatorService.ReportProgress:output_type -> genpin.v1.ReplicaDirective
+	6,  // 35: genpin.v1.CoordinatorService.Confirm:output_type -> genpin.v1.ConfirmResponse
+	9,  // 36: genpin.v1.CoordinatorService.WatchPublications:output_type -> genpin.v1.PublicationUpdate
+	12, // 37: genpin.v1.CoordinatorService.GetCoordinatorStatus:output_type -> genpin.v1.CoordinatorStatus
+	34, // [34:38] is the sub-list for method output_type
+	30, // [30:34] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_coordinator_proto_init() }
@@ -1635,6 +1647,7 @@ func file_genpin_v1_coordinator_proto_init() {
 		return
 	}
 	file_genpin_v1_common_proto_init()
+	file_genpin_v1_erasure_proto_init()
 	file_genpin_v1_lineage_proto_init()
 	file_genpin_v1_outbox_proto_init()
 	file_genpin_v1_placement_proto_init()

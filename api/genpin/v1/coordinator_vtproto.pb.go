@@ -919,6 +919,20 @@ func (m *CoordinatorStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ErasureHolders) > 0 {
+		for iNdEx := len(m.ErasureHolders) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ErasureHolders[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3
+			i--
+			dAtA[i] = 0x92
+		}
+	}
 	if len(m.StoreShards) > 0 {
 		for iNdEx := len(m.StoreShards) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.StoreShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1631,6 +1645,12 @@ func (m *CoordinatorStatus) SizeVT() (n int) {
 	}
 	if len(m.StoreShards) > 0 {
 		for _, e := range m.StoreShards {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.ErasureHolders) > 0 {
+		for _, e := range m.ErasureHolders {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4358,6 +4378,40 @@ func (m *CoordinatorStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoreShards = append(m.StoreShards, &StoreShards{})
 			if err := m.StoreShards[len(m.StoreShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureHolders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureHolders = append(m.ErasureHolders, &ErasureHolder{})
+			if err := m.ErasureHolders[len(m.ErasureHolders)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7436,6 +7490,40 @@ func (m *CoordinatorStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StoreShards = append(m.StoreShards, &StoreShards{})
 			if err := m.StoreShards[len(m.StoreShards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 50:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureHolders", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureHolders = append(m.ErasureHolders, &ErasureHolder{})
+			if err := m.ErasureHolders[len(m.ErasureHolders)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

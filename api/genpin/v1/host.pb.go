@@ -37,8 +37,10 @@ type HostReport struct {
 	CanSplit bool `protobuf:"varint,11,opt,name=can_split,json=canSplit,proto3" json:"can_split,omitempty"`
 	// Why the host lacks the space to divide its largest shard, or empty.
 	SplitObstacle string `protobuf:"bytes,12,opt,name=split_obstacle,json=splitObstacle,proto3" json:"split_obstacle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Why the host may have data that belongs to none of shards, or empty. No round of erasure ends meanwhile.
+	ErasureObstacle string `protobuf:"bytes,13,opt,name=erasure_obstacle,json=erasureObstacle,proto3" json:"erasure_obstacle,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HostReport) Reset() {
@@ -116,6 +118,13 @@ func (x *HostReport) GetCanSplit() bool {
 func (x *HostReport) GetSplitObstacle() string {
 	if x != nil {
 		return x.SplitObstacle
+	}
+	return ""
+}
+
+func (x *HostReport) GetErasureObstacle() string {
+	if x != nil {
+		return x.ErasureObstacle
 	}
 	return ""
 }
@@ -309,7 +318,7 @@ var File_genpin_v1_host_proto protoreflect.FileDescriptor
 
 const file_genpin_v1_host_proto_rawDesc = "" +
 	"\n" +
-	"\x14genpin/v1/host.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\x1a\x19genpin/v1/placement.proto\"\xb3\x02\n" +
+	"\x14genpin/v1/host.proto\x12\tgenpin.v1\x1a\x1bgenpin/v1/coordinator.proto\x1a\x19genpin/v1/placement.proto\"\xde\x02\n" +
 	"\n" +
 	"HostReport\x126\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1a.genpin.v1.ReplicaIdentityR\bidentity\x12+\n" +
@@ -320,7 +329,8 @@ const file_genpin_v1_host_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"splitCount\x12\x1b\n" +
 	"\tcan_split\x18\v \x01(\bR\bcanSplit\x12%\n" +
-	"\x0esplit_obstacle\x18\f \x01(\tR\rsplitObstacle\"v\n" +
+	"\x0esplit_obstacle\x18\f \x01(\tR\rsplitObstacle\x12)\n" +
+	"\x10erasure_obstacle\x18\r \x01(\tR\x0ferasureObstacle\"v\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x120\n" +
 	"\x06report\x18\x02 \x01(\v2\x18.genpin.v1.ReplicaReportR\x06report\x12\x1f\n" +

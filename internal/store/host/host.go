@@ -92,6 +92,9 @@ type Host struct {
 	knownSplitCount atomic.Uint32
 	splitTicked     chan struct{}
 	splitObstacle   atomic.Pointer[string]
+	// erasureObstacle is nil once cleanup is complete.
+	erasureObstacle atomic.Pointer[string]
+	cleanup         cleanup
 	// firstDirective has the version of the placement that applied when the process started.
 	firstDirective atomic.Pointer[genpinv1.HostDirective]
 
@@ -117,6 +120,7 @@ func newHost(n *node.Node, storage Storage) *Host {
 	}
 	h.shards.Store(newShardTable(settings.ShardCount, 0, nil))
 	h.splitObstacle.Store(new(string))
+	h.erasureObstacle.Store(new(startObstacle))
 	h.erasureDelayFraction = rand.Float64()
 	h.metrics = registerMetrics(h)
 	h.reporter = newReporter(h)
@@ -140,7 +144,7 @@ func newHost(n *node.Node, storage Storage) *Host {
 func Run(ctx context.Context, n *node.Node, storage Storage) (err error) {
 	h := newHost(n, storage)
 	defer func() {
-		for _, held := range h.shards.Load().listShards() {
+		for _, held := range append(h.shards.Load().listShards(), h.cleanup.removed...) {
 			err = errors.Join(err, held.Backend.Close())
 		}
 	}()

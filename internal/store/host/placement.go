@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,10 +80,19 @@ func (h *Host) acceptDirective(directive *genpinv1.HostDirective) {
 	}
 }
 
-// runPlacement adds and removes the shards that directives name, and divides shards. Their goroutines join group.
+// runPlacement adds and removes the shards that directives name, divides shards, and deletes unused data. Their goroutines join group.
 func (h *Host) runPlacement(ctx context.Context, group *errgroup.Group) (err error) {
+	cleanupTimer := time.NewTimer(0)
+	defer cleanupTimer.Stop()
 	for err == nil {
+		var cleanupDue <-chan time.Time
+		if h.erasureObstacle.Load() != nil {
+			cleanupDue = cleanupTimer.C
+		}
 		select {
+		case <-cleanupDue:
+			err = h.advanceCleanup(ctx, group)
+			cleanupTimer.Reset(cleanupInterval)
 		case <-ctx.Done():
 			return nil
 		case <-h.directiveArrived:
@@ -129,6 +139,9 @@ func (h *Host) openShard(id cluster.ShardID, isRequired bool) (*heldShard, error
 	if !id.IsValid(int(initial.ShardCount)) {
 		return nil, fmt.Errorf("open shard %s: the %s store has %d shards", id, h.node.Spec.Store, initial.ShardCount)
 	}
+	if err := h.cancelRemoval(id); err != nil {
+		return nil, fmt.Errorf("close the previous backend of shard %s: %w", id, err)
+	}
 	identity := checkpoint.GetRelative(initial, id)
 	backend, err := h.storage.OpenBackend(identity)
 	if err != nil {
@@ -156,19 +169,6 @@ func (h *Host) releaseShard(ctx context.Context, held *heldShard) {
 		}
 	}
 	h.removeShard(ctx, held)
-}
-
-func (h *Host) removeShard(ctx context.Context, held *heldShard) {
-	h.shards.Store(h.shards.Load().withoutShard(held))
-	held.stop()
-	<-held.stopped
-	h.node.Faults.Reach(FailpointShardStopped)
-	if err := h.storage.RemoveBackend(ctx, held.ID, held.Backend); err != nil {
-		// Nothing depends on the files, and the next start tries again.
-		h.node.Logger.Warn("cannot delete the data of a released shard", "shard", held.ID, "error", err)
-		return
-	}
-	h.node.Logger.Info("removed a shard that other hosts or its halves have taken over", "shard", held.ID)
 }
 
 func (h *Host) newAbsentShardError(index uint32) *apierror.Error {

@@ -1,11 +1,13 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -78,7 +80,12 @@ func (p *reporter) sendLocked(identity *genpinv1.ReplicaIdentity) {
 		report.ConfiguredShards = p.configuredShards
 		_, report.CanSplit = p.host.storage.(Splitter)
 	}
+	// An obstacle begins before a shard leaves the table, and ends after a discovered one has joined it.
+	obstacle := p.host.erasureObstacle.Load()
 	table := p.host.shards.Load()
+	if obstacle = cmp.Or(p.host.erasureObstacle.Load(), obstacle); obstacle != nil {
+		report.ErasureObstacle = strings.ToValidUTF8(*obstacle, "?")
+	}
 	report.SplitCount = table.splitCount
 	report.SplitObstacle = *p.host.splitObstacle.Load()
 	for _, held := range table.held {

@@ -13,9 +13,13 @@ import (
 type Storage interface {
 	// ListShards returns the shards that are known to have data.
 	ListShards() ([]cluster.ShardID, error)
+	// DiscoverShards returns further shards that have data. Unlike ListShards it may fail for a while, and is then repeated.
+	DiscoverShards(ctx context.Context) ([]cluster.ShardID, error)
+	// RemoveStrayData deletes what earlier processes have left, and what belongs to no shard of ListShards or DiscoverShards.
+	RemoveStrayData(ctx context.Context) error
 	// OpenBackend returns the backend of a shard, which has not been loaded.
 	OpenBackend(shard *genpinv1.ShardIdentity) (storekit.Backend, error)
-	// RemoveBackend deletes the data of backend and closes it.
+	// RemoveBackend deletes the data of backend and closes it. After an error, it is repeated or backend is closed.
 	RemoveBackend(ctx context.Context, shard cluster.ShardID, backend storekit.Backend) error
 	// Commit is Backend.Commit of batches[i] on backends[i]. It stores each result in results[i]. isInSpan says that
 	// the batches are part of a large transaction, which arrives as fast as it is applied while reads go on.

@@ -155,7 +155,7 @@ func (d *Disk) RemoveBackend(b *Backend) error {
 	if err := d.options.FS.RemoveAll(b.files.directory); err != nil {
 		return err
 	}
-	return cmp.Or(wal.SyncDirectory(d.options.FS, d.options.Directory), d.emptyLog())
+	return cmp.Or(wal.SyncDirectory(d.options.FS, d.options.Directory), d.RemoveUnusedLog())
 }
 
 func (d *Disk) listBackends() []*Backend {
@@ -174,7 +174,7 @@ func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxG
 	for index, b := range backends {
 		writeErr = cmp.Or(writeErr, d.admitOlderData(batches[index].AfterGeneration))
 		b.beginCommit(batches[index])
-		records = appendRecords(records, b.record, b.number, b.state.Control.GetFormatVersion())
+		records = appendRecords(records, b.record, b.number)
 		totalBytes += len(b.record)
 	}
 	minAssignedBytes := concurrentApplyBytes

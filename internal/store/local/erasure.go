@@ -1,12 +1,17 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
+	"strings"
 	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/bilmora/genpin/internal/store/document"
 	"github.com/bilmora/genpin/internal/wait"
@@ -137,15 +142,49 @@ func (b *Backend) isRemovingCheckpoint() bool {
 	return err != nil || countCheckpoints(names) > 1
 }
 
-// emptyLog removes the records of a Disk that has no shard left, and so takes part in no round.
-func (d *Disk) emptyLog() error {
-	if len(d.listBackends()) > 0 || !d.log.hasBeenOpened() {
+// RemoveUnusedLog removes the records of a Disk that has no shard left, and so takes part in no round. It must not run
+// concurrently with OpenBackend.
+func (d *Disk) RemoveUnusedLog() error {
+	if len(d.listBackends()) > 0 {
 		return nil
 	}
-	if _, err := d.log.beginSegment(); err != nil {
+	if !d.log.hasBeenOpened() {
+		return removeLog(d.options.FS, d.options.Directory)
+	}
+	position, err := d.log.beginSegment()
+	if err != nil {
 		return err
 	}
-	return d.trimLog()
+	return d.log.removeBefore(position)
+}
+
+// removeLog removes the commit log in directory, which must not be open. The rename leaves all of it or none after a crash.
+func removeLog(files vfs.FS, directory string) error {
+	path := files.PathJoin(directory, logDirectory)
+	if err := files.RemoveAll(path + discardedSuffix); err != nil {
+		return err
+	}
+	if err := files.Rename(path, path+discardedSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return cmp.Or(wal.SyncDirectory(files, directory), files.RemoveAll(path+discardedSuffix), wal.SyncDirectory(files, directory))
+}
+
+// RemoveFiles removes what a Disk of any format has stored in directory. None may be open.
+func RemoveFiles(files vfs.FS, directory string) error {
+	names, err := files.List(directory)
+	if err != nil {
+		return err
+	}
+	fixedNames := []string{erasedFileName, format1DataDirectory, format1DiscardedDirectory, format1EngineDirectory}
+	for _, name := range names {
+		if strings.HasPrefix(name, shardDirectoryPrefix) || slices.Contains(fixedNames, name) {
+			if err := files.RemoveAll(files.PathJoin(directory, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return removeLog(files, directory)
 }
 
 // beginSegment returns a position that follows all records, and that no record's segment has.

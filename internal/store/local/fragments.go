@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/format"
-	"github.com/bilmora/genpin/internal/wal"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/storekit"
 )
@@ -23,10 +21,9 @@ const (
 	maxFragmentBytes = 64 << 20
 )
 
-// appendRecords appends the records of batch, an encoded CommitBatch of shard, whose committed state has formatVersion.
-func appendRecords(records []logRecord, batch []byte, shard, formatVersion uint32) []logRecord {
-	// A release before format.V5 takes fragments for damage, so it gets every record that it can write itself.
-	if len(batch) <= maxFragmentBytes || formatVersion < format.V5 && len(batch) <= wal.MaxRecordBytes {
+// appendRecords appends the records of batch, an encoded CommitBatch of shard.
+func appendRecords(records []logRecord, batch []byte, shard uint32) []logRecord {
+	if len(batch) <= maxFragmentBytes {
 		return append(records, logRecord{data: batch})
 	}
 	for offset := 0; offset < len(batch); offset += maxFragmentBytes {

@@ -7,8 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/storekit"
 )
 
@@ -22,13 +20,11 @@ func TestLargeBatchIsLoggedInBoundedRecordsAndCommittedByTheLast(t *testing.T) {
 		require.Equal(t, expected, state.Generation)
 	}
 	requireLoadedGeneration(0)
-	first := newBatch(t, 1, 0, 1, nil)
-	first.Slices[0].Control = &genpinv1.StoreControl{FormatVersion: format.V5}
-	require.NoError(t, b.Commit(t.Context(), first))
+	require.NoError(t, b.Commit(t.Context(), newBatch(t, 1, 0, 1, nil)))
 
 	value := bytes.Repeat([]byte("v"), valueBytes)
 	large := newBatch(t, 2, 0, rowCount, value)
-	fragments := appendRecords(nil, encodeBatch(t, large), 0, format.V5)
+	fragments := appendRecords(nil, encodeBatch(t, large), 0)
 	require.NoError(t, b.disk.log.writeRecords(fragments[:len(fragments)-1]))
 	requireLoadedGeneration(1)
 
@@ -46,8 +42,4 @@ func TestLargeBatchIsLoggedInBoundedRecordsAndCommittedByTheLast(t *testing.T) {
 	require.NoError(t, b.disk.log.writeRecords(fragments[1:]))
 	_, err = b.Load(t.Context())
 	require.ErrorIs(t, err, storekit.ErrCorrupt)
-}
-
-func TestFormat4LogHasNoFragmentsBelowTheRecordLimit(t *testing.T) {
-	require.Len(t, appendRecords(nil, make([]byte, maxFragmentBytes+1), 0, format.V4), 1)
 }

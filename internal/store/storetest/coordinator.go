@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -90,6 +91,17 @@ func (c *Cluster) GetShardReport(name string, shard uint32) *genpinv1.ReplicaRep
 		}
 	}
 	return nil
+}
+
+// WaitForErasureObstacle waits until the named host reports an erasure_obstacle that has expected, or none if that is empty.
+func (c *Cluster) WaitForErasureObstacle(name, expected string) {
+	c.t.Helper()
+	c.WaitUntil(fmt.Sprintf("%s has the erasure_obstacle %q", name, expected), func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		report := c.leader.reports[name]
+		return report != nil && strings.Contains(report.ErasureObstacle, expected) && (expected == "") == (report.ErasureObstacle == "")
+	})
 }
 
 func summarizeReport(host *genpinv1.HostReport) *genpinv1.ReplicaReport {
