@@ -75,7 +75,7 @@ func TestHostHoldsErasureBackUntilItReportsNoObstacleOrIsDrained(t *testing.T) {
 
 	h.disconnectHost(h.hosts["old"], h.now)
 	h.advanceMoves(&genpinv1.Placement{Hosts: map[string]*genpinv1.HostPlacement{"old": {Store: graphStore}}}, h.now)
-	h.progress.advanceTime(h.now + 2*disconnectedReplicaRetention)
+	h.advanceTime(h.now + 2*disconnectedReplicaRetention)
 	require.Equal(t, []string{"old"}, listHolders())
 	h.advanceMoves(&genpinv1.Placement{Hosts: map[string]*genpinv1.HostPlacement{"old": {Store: graphStore, IsDrained: true}}}, h.now)
 	require.Empty(t, listHolders())

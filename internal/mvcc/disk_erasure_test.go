@@ -1,6 +1,7 @@
 package mvcc_test
 
 import (
+	"crypto/sha512"
 	"fmt"
 	"io"
 	"maps"
@@ -116,6 +117,11 @@ func TestRememberedTombstoneHoldsTheErasureBack(t *testing.T) {
 // Each round is requested at a floor above the last write, with or without a filter that is newer than the round.
 func TestRoundsOfAnIdleEngineEnd(t *testing.T) {
 	f := newDiskFixture(t, vfs.NewMem())
+	// Only a filter makes the segments of these keys due.
+	for index := range 2000 {
+		f.apply(fmt.Sprint("key", index), "", fmt.Appendf(nil, "%x", sha512.Sum512(fmt.Append(nil, index))))
+	}
+	f.flush()
 	for round := range 24 {
 		f.generation++
 		marker := fmt.Sprintf("<value%d>", round)
