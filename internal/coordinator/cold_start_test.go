@@ -197,7 +197,7 @@ func TestLineageOfThePublicationIsReplicated(t *testing.T) {
 	h = newHarness()
 	require.NoError(t, h.stateMachine.Restore(1, snapshot))
 	h.electLeader()
-	l := &leadership{publisher: h.publisher}
+	l := &leadership{publisher: h.publisher, member: &memberService{}}
 	l.refreshAnnouncement(h.now)
 	var first, second genpinv1.ConfirmResponse
 	l.announcement.Load().addPublication(&second, l.announcement.Load().addPublication(&first, 0))

@@ -92,7 +92,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	tasks.Go(func() error { return host.Run(ctx) })
 	tasks.Go(func() error { return n.Serve(ctx) })
 	tasks.Go(func() error { c.followHead(ctx); return nil })
-	tasks.Go(func() error { c.followLeadership(ctx); return nil })
+	tasks.Go(func() error { c.followLeadership(ctx, member); return nil })
 	tasks.Go(func() error { return c.reportFitness(ctx, host) })
 	tasks.Go(func() error { member.copyRoutes(ctx); return nil })
 	tasks.Go(func() error { snapshots.superviseSnapshots(ctx); return nil })
@@ -104,7 +104,7 @@ func Run(ctx context.Context, n *node.Node) error {
 }
 
 // followLeadership runs a leadership for every term that this member leads.
-func (c *coordinator) followLeadership(ctx context.Context) {
+func (c *coordinator) followLeadership(ctx context.Context, member *memberService) {
 	for ctx.Err() == nil {
 		state, changed := c.group.WatchLeadership()
 		c.node.SetServing(state.Serving)
@@ -117,7 +117,7 @@ func (c *coordinator) followLeadership(ctx context.Context) {
 			}
 		}()
 		if state.IsLeader {
-			c.lead(stateContext, state.Term)
+			c.lead(stateContext, state.Term, member)
 		}
 		// A proposal also fails during a leadership transfer, which may be abandoned without a change.
 		_ = wait.Sleep(stateContext, time.Second)

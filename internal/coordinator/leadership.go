@@ -33,6 +33,8 @@ type leadership struct {
 	wake          chan struct{}
 	hostConnected chan struct{}
 	announcement  atomic.Pointer[announcement]
+	// member keeps the announced routes after the leadership, for a gateway that starts while the group has no majority.
+	member *memberService
 }
 
 // announcement is an immutable copy of what gateways may know. It is read without a lock.
@@ -67,10 +69,11 @@ func (a *announcement) canConfirm() bool {
 }
 
 // lead publishes until ctx ends or a proposal fails, which means that the leadership is ending.
-func (c *coordinator) lead(ctx context.Context, term uint64) {
+func (c *coordinator) lead(ctx context.Context, term uint64, member *memberService) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1), hostConnected: make(chan struct{}, 1)}
+	l.member = member
 	l.sequencer = &headClient{node: c.node}
 	c.mutex.Lock()
 	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), replication.GetEpoch(term), c.getTime())
@@ -211,6 +214,11 @@ func (l *leadership) refreshAnnouncement(now time.Duration) {
 		}
 	} else {
 		next.routes = &genpinv1.RouteTable{Replicas: listRoutes(p.shards, nil)}
+		select {
+		case <-l.done: // The end of the leadership disconnects the replicas one by one.
+		default:
+			l.member.lastRoutes.Store(mergeRoutes(l.member.lastRoutes.Load(), next.routes))
+		}
 	}
 	next.changed = make(chan struct{})
 	l.announcement.Store(next)

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -45,32 +46,52 @@ func reportFixedProgress(ctx context.Context, member genpinv1.CoordinatorService
 }
 
 func TestFollowerWithoutMajorityReturnsTheLastPublication(t *testing.T) {
-	nodetest.Simulate(t, func(t *testing.T) {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
-		nodetest.StartServices(t, config, config.Outbox.Sets[0].Nodes[0].Name, func(n *node.Node) {
-			genpinv1.RegisterOutboxServiceServer(n.GRPC, fixedOutbox{})
-		})
-		var instances []*nodetest.Instance
-		for _, spec := range config.Coordinators {
-			instances = append(instances, nodetest.Start(t, config, spec.Name, Run, nil))
-			for store := range getShardCounts(config) {
-				go reportFixedProgress(ctx, genpinv1.NewCoordinatorServiceClient(nodetest.Dial(t, config, spec.Name)), store)
-			}
-		}
-		// The member with the highest name campaigns last, so it is a follower.
-		survivor := coordinatorpb.NewCoordinatorMemberServiceClient(nodetest.Dial(t, config, config.Coordinators[2].Name))
-		hasPublication := func() bool {
-			update, _ := survivor.GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
-			return update.GetPublication().GetPublishedGeneration() == fixedGeneration && len(update.GetRoutes().GetReplicas()) == 3
-		}
-		require.Eventually(t, hasPublication, time.Minute, 20*time.Millisecond)
-		instances[0].Stop()
-		instances[1].Stop()
-		time.Sleep(2 * routeCopyInterval)
-		require.True(t, hasPublication())
+	nodetest.Simulate(t, func(t *testing.T) { checkLastPublicationOfSurvivor(t, false) })
+}
+
+func TestLeaderWithoutMajorityReturnsTheLastPublication(t *testing.T) {
+	nodetest.Simulate(t, func(t *testing.T) { checkLastPublicationOfSurvivor(t, true) })
+}
+
+// checkLastPublicationOfSurvivor stops two of three coordinators as soon as the third knows the publication and its routes.
+func checkLastPublicationOfSurvivor(t *testing.T, isSurvivorLeader bool) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	config := nodetest.NewConfig(t, cluster.Shape{CoordinatorCount: 3})
+	nodetest.StartServices(t, config, config.Outbox.Sets[0].Nodes[0].Name, func(n *node.Node) {
+		genpinv1.RegisterOutboxServiceServer(n.GRPC, fixedOutbox{})
 	})
+	var instances []*nodetest.Instance
+	var clients []genpinv1.CoordinatorServiceClient
+	for _, spec := range config.Coordinators {
+		instances = append(instances, nodetest.Start(t, config, spec.Name, Run, nil))
+		clients = append(clients, genpinv1.NewCoordinatorServiceClient(nodetest.Dial(t, config, spec.Name)))
+		for store := range getShardCounts(config) {
+			go reportFixedProgress(ctx, genpinv1.NewCoordinatorServiceClient(nodetest.Dial(t, config, spec.Name)), store)
+		}
+	}
+	var survivorIndex int
+	require.Eventually(t, func() bool {
+		survivorIndex = slices.IndexFunc(clients, func(client genpinv1.CoordinatorServiceClient) bool {
+			status, _ := client.GetCoordinatorStatus(ctx, &genpinv1.GetCoordinatorStatusRequest{})
+			return status.GetGroup().GetIsLeader()
+		})
+		return survivorIndex >= 0
+	}, time.Minute, 20*time.Millisecond)
+	if !isSurvivorLeader {
+		survivorIndex = (survivorIndex + 2) % len(instances)
+	}
+	survivor := coordinatorpb.NewCoordinatorMemberServiceClient(nodetest.Dial(t, config, config.Coordinators[survivorIndex].Name))
+	hasPublication := func() bool {
+		update, _ := survivor.GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
+		return update.GetPublication().GetPublishedGeneration() == fixedGeneration && len(update.GetRoutes().GetReplicas()) == 3
+	}
+	require.Eventually(t, hasPublication, time.Minute, 20*time.Millisecond)
+	for _, instance := range slices.Delete(instances, survivorIndex, survivorIndex+1) {
+		instance.Stop()
+	}
+	time.Sleep(2 * routeCopyInterval)
+	require.True(t, hasPublication())
 }
 
 func TestMergeRoutesKeepsOnlyShardsWithoutCurrentRoutes(t *testing.T) {
