@@ -270,9 +270,7 @@ func (c *clients) repeatCall(ctx context.Context, method history.Method, request
 		if failure == nil {
 			return true
 		}
-		// docs/api.md says to retry a read whose session's generation was not published by its deadline.
-		isFinal := failure.IsRefusal() && failure.Reason != "GENERATION_NOT_PUBLISHED"
-		if wait.Sleep(ctx, retryDelay) != nil || isFinal {
+		if wait.Sleep(ctx, retryDelay) != nil || failure.IsRefusal() {
 			return false
 		}
 	}
@@ -313,19 +311,12 @@ func isMarkerRead(request *genpinv1.GetContextRequest) bool {
 func (c *clients) scanMarkers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*recoveryTimeout)
 	defer cancel()
+	barrier := &genpinv1.AppendRequest{
+		Transactions: []*genpinv1.Transaction{{Events: c.buildMarker(c.newStamp("barrier"))}},
+	}
 	receipt := &genpinv1.AppendResponse{}
-	for {
-		// A repeated one-off append can be applied twice, so each attempt has its own stamp.
-		barrier := &genpinv1.AppendRequest{
-			Transactions: []*genpinv1.Transaction{{Events: c.buildMarker(c.newStamp("barrier"))}},
-		}
-		failure := c.call(history.Append, barrier, receipt)
-		if failure == nil {
-			break
-		}
-		if failure.IsRefusal() || wait.Sleep(ctx, retryDelay) != nil {
-			return fmt.Errorf("append before the scan: %w", failure)
-		}
+	if failure := c.call(history.Append, barrier, receipt); failure != nil {
+		return fmt.Errorf("append before the scan: %w", failure)
 	}
 	var group errgroup.Group
 	group.SetLimit(readerCount)
