@@ -138,7 +138,8 @@ type Status struct {
 	// SettledNonVoters is NonVoters once the latest change of the voters is complete on this member's disk, so that
 	// recovery omits them.
 	SettledNonVoters []string
-	// Unheard names the members from which a leader has accepted no Raft message for an election timeout.
+	// Unheard names the members from which a leader has accepted no Raft message for an election timeout, or whose
+	// disks are stalled.
 	Unheard []string
 	// The log holds the entries FirstIndex to LastIndex.
 	FirstIndex   uint64

@@ -269,6 +269,7 @@ func (g *Group) publishOutput() {
 	}
 	m.allowedTrimIndex, m.election.preferredLeader = g.allowedTrimIndex, g.preferredLeader
 	m.diskSpace = g.host.getDiskSpace()
+	m.hostStalledTicks = g.host.stalledTicks.Load()
 	m.areChangesEnabled = g.host.areChangesEnabled.Load()
 	g.logConfiguration(current)
 	m.election.fitness = g.host.getFitness()

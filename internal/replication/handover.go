@@ -14,7 +14,7 @@ import (
 const (
 	// A member must keep up for caughtUpTicks before a working leader hands over to it.
 	caughtUpTicks = 8
-	// A leader's disk is stalled once a write has been running for stalledWriteTicks.
+	// A disk is stalled once a write has been running for stalledWriteTicks.
 	stalledWriteTicks = 40
 	// transferIntervalTicks follows a transfer that failed, during which proposals were held back.
 	transferIntervalTicks = 200
@@ -53,7 +53,7 @@ func (m *member) transferLeadership() {
 	target, defect := leadership.SelectLeader(leadership.Leader{
 		ID: m.id, Fitness: fitness, MatchIndex: h.ownMatchIndex, PreferredID: m.election.preferredLeader,
 		MaxReportAge: m.election.maxReportAge, Tenure: h.tenure,
-		IsDiskStalled: len(m.writes.active) > 0 && m.tickCount-m.writes.startTick > stalledWriteTicks,
+		IsDiskStalled: m.getStalledWriteTicks() > 0,
 	}, h.followers)
 	isRepetition := isAbandoned && defect != leadership.NoDefect && m.tickCount <= h.lastRepetitionTick
 	isDue := m.tickCount >= h.nextTransferTick || isRepetition

@@ -56,6 +56,8 @@ type Host struct {
 	linkReport atomic.Pointer[linkReport]
 	reach      atomic.Pointer[leadership.Reach]
 	diskSpace  atomic.Int32
+	// stalledTicks is member.hostStalledTicks.
+	stalledTicks atomic.Uint64
 	// failedGroupCount counts the groups with a storageFailure.
 	failedGroupCount atomic.Int32
 	started          chan struct{}
@@ -182,8 +184,10 @@ func (h *Host) runTicker(ctx context.Context) {
 		h.areChangesEnabled.Store(h.config.AreChangesEnabled == nil || h.config.AreChangesEnabled())
 		h.pollViewConfirmation()
 		h.completeChanges()
+		var stalledTicks uint64
 		for _, g := range h.groups {
 			g.stepMember(func(m *member) {
+				stalledTicks = max(stalledTicks, m.getStalledWriteTicks())
 				// Leaders take their ticks in batches, so that the heartbeats of all groups share a frame.
 				if !m.election.isLeader {
 					m.tick()
@@ -197,5 +201,6 @@ func (h *Host) runTicker(ctx context.Context) {
 				g.logger.Warn("not serving", "recovery", g.GetStatus().Recovery)
 			}
 		}
+		h.stalledTicks.Store(stalledTicks)
 	}
 }

@@ -109,6 +109,8 @@ type member struct {
 	raftAppliedIndex uint64
 	allowedTrimIndex uint64
 	diskSpace        DiskSpace
+	// hostStalledTicks is the highest getStalledWriteTicks of the groups that share this member's disk.
+	hostStalledTicks uint64
 	// areChangesEnabled is the result of HostConfig.AreChangesEnabled.
 	areChangesEnabled   bool
 	lastAcknowledgement entryID
@@ -131,6 +133,8 @@ type peerState struct {
 	lastMessageTick    uint64
 	fitness            leadership.Fitness
 	preVote            preVote
+	// stalledTicks is that of the last Raft message.
+	stalledTicks uint64
 	// hasAcknowledged is set if the peer has acknowledged an append since this leader's last heartbeat was due.
 	hasAcknowledged bool
 	// unansweredCount counts the heartbeats since the peer's last response to an append or a heartbeat.
@@ -240,6 +244,7 @@ func (m *member) tick() {
 func (m *member) send(outgoing message) {
 	outgoing.from, outgoing.incarnation = m.id, m.incarnation
 	outgoing.fitness = m.election.fitness
+	outgoing.stalledTicks = m.getStalledTicks()
 	if outgoing.raft.GetSnapshot() != nil {
 		outgoing.terms = m.log.trimmedTerms
 		outgoing.configuration = new(m.log.configurations[0])
@@ -321,6 +326,7 @@ func (m *member) acceptRaftMessage(incoming message) {
 	peer := &m.peers[incoming.from]
 	peer.lastMessageTick = m.tickCount
 	peer.fitness = incoming.fitness
+	peer.stalledTicks = incoming.stalledTicks
 	if incoming.raft.GetSnapshot() != nil {
 		m.snapshotReport = incoming.report
 	}

@@ -85,6 +85,17 @@ type writeQueue struct {
 
 func (q *writeQueue) getRequestCount() int { return len(q.waiting) + len(q.active) }
 
+// getStalledWriteTicks returns for how long the active write has been running, or 0 up to stalledWriteTicks.
+func (m *member) getStalledWriteTicks() uint64 {
+	if ticks := m.tickCount - m.writes.startTick; len(m.writes.active) > 0 && ticks > stalledWriteTicks {
+		return ticks
+	}
+	return 0
+}
+
+// getStalledTicks also covers the other groups, because an idle one has no write that could show the stall.
+func (m *member) getStalledTicks() uint64 { return max(m.getStalledWriteTicks(), m.hostStalledTicks) }
+
 // queueWrite applies request to m.log and queues it for the disk.
 func (m *member) queueWrite(request writeRequest) {
 	if !request.changesDisk() && m.writes.getRequestCount() == 0 {

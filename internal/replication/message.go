@@ -43,6 +43,8 @@ type message struct {
 	isOverdue bool
 	// fitness is the sender's.
 	fitness leadership.Fitness
+	// stalledTicks is the sender's getStalledTicks.
+	stalledTicks uint64
 }
 
 // report is what recovery learns of a member.
@@ -99,7 +101,7 @@ func encodeMessage(m message, d *disk) ([][]byte, error) {
 		Kind: m.kind, Incarnation: m.incarnation, Nonce: m.nonce,
 		Term: m.term, Damaged: m.isDamaged, TermEnds: encodeTerms(m.terms),
 		Serving: m.isServing, Empty: m.isEmpty, Leader: m.isLeader, ViewVersion: m.viewVersion,
-		Configuration: m.configuration.encode(), ConfigurationCommitted: m.isConfigurationCommitted,
+		Configuration: m.configuration.encode(), ConfigurationCommitted: m.isConfigurationCommitted, StalledTicks: m.stalledTicks,
 	}
 	encodeFitness(m.fitness, wire)
 	if m.committed != (entryID{}) {
@@ -190,7 +192,7 @@ func decodeMessage(data []byte, from, to uint64, founding *configuration) (m mes
 	}
 	m = message{
 		from: from, to: to, kind: wire.Kind, nonce: wire.Nonce,
-		fitness: decodeFitness(&wire),
+		fitness: decodeFitness(&wire), stalledTicks: wire.StalledTicks,
 		report: report{
 			incarnation: wire.Incarnation, term: wire.Term, last: decodeEntryID(wire.Last), isDamaged: wire.Damaged,
 			isServing: wire.Serving, isLeader: wire.Leader, viewVersion: wire.ViewVersion,

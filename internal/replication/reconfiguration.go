@@ -11,17 +11,17 @@ import (
 // groupHealth is what a leader knows of the members of its view.
 type groupHealth struct {
 	leader uint64
-	// responsive members answer the leader. It is one of them.
-	responsive memberSet
-	// caughtUp members are responsive, and have what was committed an election timeout ago.
+	// caughtUp members answer the leader, can write, and have what was committed an election timeout ago. The leader is one.
 	caughtUp memberSet
-	// silent members have sent this leader nothing for the silence timeout. One that recovers is not silent.
+	// silent members have sent this leader nothing for the silence timeout, or have had a stalled disk for as long. One
+	// that recovers is not silent.
 	silent memberSet
 }
 
 // planVoters returns voters with the one change that brings them nearer to view, or voters themselves.
 //
-// No result reduces the size of a quorum, unless an operator has removed a member without a successor.
+// No result reduces the size of a quorum, unless an operator has removed a member without a successor. A voter goes
+// only if those that remain can commit.
 func planVoters(voters memberSet, view membership.View, health groupHealth) memberSet {
 	target := selectMembers(view, membership.StateActive, membership.StateJoining)
 	if promotable := target & health.caughtUp &^ voters; promotable != 0 {
@@ -36,13 +36,15 @@ func planVoters(voters memberSet, view membership.View, health groupHealth) memb
 			isDispensable := voters.contains(successorID) || health.silent.contains(id)
 			keepsCopies = isDispensable && remaining.getQuorumSize() >= target.getQuorumSize()
 		}
-		if keepsCopies && remaining.hasQuorum(health.responsive) {
+		if keepsCopies && remaining.hasQuorum(health.caughtUp) {
 			return remaining
 		}
 	}
 	// Of an odd number of voters one can go, and a commit still needs as many copies.
 	if silent := voters & health.silent; silent != 0 && voters.countMembers()%2 == 1 {
-		return voters.removeMember(silent.listIDs()[0])
+		if remaining := voters.removeMember(silent.listIDs()[0]); remaining.hasQuorum(health.caughtUp) {
+			return remaining
+		}
 	}
 	return voters
 }
@@ -84,19 +86,21 @@ func (m *member) reconfigure() {
 	}
 }
 
+// canAcknowledge reports whether peer is responsive, and has no stalled disk. Heartbeats are answered without a write.
+func (m *member) canAcknowledge(peer uint64) bool {
+	return m.isResponsive(peer) && m.peers[peer].stalledTicks == 0
+}
+
 func (m *member) getGroupHealth() groupHealth {
-	health := groupHealth{leader: m.id, responsive: newMemberSet(m.id)}
+	health := groupHealth{leader: m.id, caughtUp: newMemberSet(m.id)}
 	pastCommitIndex := max(m.handover.pastCommitIndexes[electionTicks-1], m.election.firstIndex)
 	m.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		switch {
 		case id == m.id:
-		case m.contacts.isSilent(id):
+		case m.contacts.isSilent(id) || m.isResponsive(id) && m.peers[id].stalledTicks >= m.contacts.silenceTicks:
 			health.silent = health.silent.addMember(id)
-		case m.isResponsive(id) && m.peers[id].acceptedIncarnation != 0:
-			health.responsive = health.responsive.addMember(id)
-			if progress.Match >= pastCommitIndex {
-				health.caughtUp = health.caughtUp.addMember(id)
-			}
+		case m.canAcknowledge(id) && m.peers[id].acceptedIncarnation != 0 && progress.Match >= pastCommitIndex:
+			health.caughtUp = health.caughtUp.addMember(id)
 		}
 	})
 	return health

@@ -104,7 +104,10 @@ func (g *Group) GetStatus() Status {
 		status.SettledNonVoters = g.host.listNames((nonVoters &^ settled.voters).listIDs())
 	}
 	if m.election.isLeader {
-		status.Unheard = g.host.listNames(slices.DeleteFunc(m.omitObservers(newMemberSet(m.peerIDs...)).listIDs(), m.isResponsive))
+		status.Unheard = g.host.listNames(slices.DeleteFunc(m.omitObservers(newMemberSet(m.peerIDs...)).listIDs(), m.canAcknowledge))
+	}
+	if m.getStalledWriteTicks() >= defaultSilenceTicks {
+		status.Blocker = fmt.Sprintf("%s has a write that does not return; repair its disk, or replace the node", g.host.config.Name)
 	}
 	if damage := g.current.damage.Load(); damage != nil {
 		status.Blocker = fmt.Sprintf("%s has a damaged log, and replaces it once it has other members that all serve: %v", g.host.config.Name, damage)

@@ -418,8 +418,11 @@ type ReplicationMessage struct {
 	StableSiteCount uint32 `protobuf:"varint,31,opt,name=stable_site_count,json=stableSiteCount,proto3" json:"stable_site_count,omitempty"`
 	AtPreferredSite bool   `protobuf:"varint,32,opt,name=at_preferred_site,json=atPreferredSite,proto3" json:"at_preferred_site,omitempty"`
 	DistanceUs      uint64 `protobuf:"varint,33,opt,name=distance_us,json=distanceUs,proto3" json:"distance_us,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For how many ticks a write of any of the sender's groups has been running, if that counts as stalled. Set in every
+	// message.
+	StalledTicks  uint64 `protobuf:"varint,34,opt,name=stalled_ticks,json=stalledTicks,proto3" json:"stalled_ticks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicationMessage) Reset() {
@@ -609,6 +612,13 @@ func (x *ReplicationMessage) GetAtPreferredSite() bool {
 func (x *ReplicationMessage) GetDistanceUs() uint64 {
 	if x != nil {
 		return x.DistanceUs
+	}
+	return 0
+}
+
+func (x *ReplicationMessage) GetStalledTicks() uint64 {
+	if x != nil {
+		return x.StalledTicks
 	}
 	return 0
 }
@@ -1213,7 +1223,7 @@ const file_replication_proto_rawDesc = "" +
 	"\x13ReplicationFragment\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\tR\x05group\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12#\n" +
-	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\x9b\t\n" +
+	"\rmessage_bytes\x18\x03 \x01(\x04R\fmessageBytes\"\xc0\t\n" +
 	"\x12ReplicationMessage\x126\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\".genpin.v1.ReplicationMessage.KindR\x04kind\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x14\n" +
@@ -1241,7 +1251,8 @@ const file_replication_proto_rawDesc = "" +
 	"\x11stable_site_count\x18\x1f \x01(\rR\x0fstableSiteCount\x12*\n" +
 	"\x11at_preferred_site\x18  \x01(\bR\x0fatPreferredSite\x12\x1f\n" +
 	"\vdistance_us\x18! \x01(\x04R\n" +
-	"distanceUs\"\xf3\x01\n" +
+	"distanceUs\x12#\n" +
+	"\rstalled_ticks\x18\" \x01(\x04R\fstalledTicks\"\xf3\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\r\n" +
 	"\tKIND_RAFT\x10\x01\x12\x19\n" +

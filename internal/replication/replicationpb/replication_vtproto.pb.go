@@ -309,6 +309,13 @@ func (m *ReplicationMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StalledTicks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledTicks))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.DistanceUs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DistanceUs))
 		i--
@@ -1198,6 +1205,9 @@ func (m *ReplicationMessage) SizeVT() (n int) {
 	}
 	if m.DistanceUs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DistanceUs))
+	}
+	if m.StalledTicks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledTicks))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2528,6 +2538,25 @@ func (m *ReplicationMessage) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DistanceUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledTicks", wireType)
+			}
+			m.StalledTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledTicks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4970,6 +4999,25 @@ func (m *ReplicationMessage) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DistanceUs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledTicks", wireType)
+			}
+			m.StalledTicks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledTicks |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
