@@ -121,6 +121,9 @@ func (s *shardScanner) readCheckpoint(ctx context.Context, replica *genpinv1.Rep
 	if err != nil {
 		return err
 	}
+	if err := checkCheckpointState(reader.State, request); err != nil {
+		return err
+	}
 	// The lineage is read after the checkpoint's state, so it has every jump over that generation.
 	if generation := reader.State.Generation; s.cuts.GetLineage().HasSkipped(generation) {
 		return fmt.Errorf("it has generation %d, which a rollback has discarded", generation)
@@ -142,6 +145,16 @@ func (s *shardScanner) readCheckpoint(ctx context.Context, replica *genpinv1.Rep
 			return err
 		}
 	}
+}
+
+// checkCheckpointState refuses a checkpoint that does not answer request. A replica may have checked that only against the state that
+// it remembers, while its database has failed over to older data.
+func checkCheckpointState(state *genpinv1.ReplicaState, request *genpinv1.FetchCheckpointRequest) error {
+	if state.HistoryId == request.HistoryId && state.Generation > request.AfterGeneration {
+		return nil
+	}
+	return apierror.New(apierror.StoreLagging, "the checkpoint has generation %d of history %016x, expected one above %d of history %016x",
+		state.Generation, state.HistoryId, request.AfterGeneration, request.HistoryId)
 }
 
 // addVersion visits a row if its first version in the checkpoint, which is its newest, is a put. Versions after

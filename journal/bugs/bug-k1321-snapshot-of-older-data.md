@@ -12,4 +12,4 @@
 
 **Cost.** One short transaction for each snapshot.
 
-**Tests.** `TestIdleReplicaSendsNoCheckpointOfOlderData`, `TestSnapshotLacksADeletedKeyWhoseCollectionWasLost`.
+**Tests.** `TestIdleReplicaSendsNoCheckpointOfOlderData`, `TestCheckpointThatDoesNotAnswerItsRequestIsRefused`, `TestSnapshotLacksADeletedKeyWhoseCollectionWasLost`.
