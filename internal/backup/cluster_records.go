@@ -63,6 +63,16 @@ func ReadClusterRecords(ctx context.Context, bucketURL, clusterID string) (*Clus
 	return records, err
 }
 
+// ReadManifest returns ClusterRecords.Manifest of a restored cluster, without a listing.
+func ReadManifest(ctx context.Context, bucketURL, clusterID string) ([]byte, error) {
+	objects, err := openPrefix(ctx, bucketURL, clusterID+"/")
+	if err != nil {
+		return nil, err
+	}
+	defer objects.Close()
+	return objects.readObject(ctx, formatManifestKey(clusterID))
+}
+
 // parseRecords returns the records, without the manifest, that the keys under clusterPrefix show.
 func parseRecords(clusterPrefix string, keys []string) *ClusterRecords {
 	records := &ClusterRecords{}

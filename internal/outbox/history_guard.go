@@ -11,6 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/backup"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/entry"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
@@ -45,9 +46,7 @@ func newHistoryGuard(n *node.Node, fail func(error)) *historyGuard {
 // has prepared. If the cluster has existed before, it stops the node.
 func (g *historyGuard) selectGenesis(ctx context.Context) (*outboxpb.Cut, error) {
 	config := g.node.Config
-	ctx, cancel := context.WithTimeout(ctx, backupLocationTimeout)
-	defer cancel()
-	records, err := backup.ReadClusterRecords(ctx, config.BackupURL, config.ClusterID)
+	records, err := readClusterRecords(ctx, config)
 	if err != nil {
 		return nil, g.reportFailure("read", err)
 	}
@@ -74,6 +73,15 @@ func (g *historyGuard) selectGenesis(ctx context.Context) (*outboxpb.Cut, error)
 	}
 	g.fail(refusal)
 	return nil, refusal
+}
+
+// readClusterRecords has an idle timeout, because it lists every object of the cluster.
+func readClusterRecords(ctx context.Context, config *cluster.Config) (records *backup.ClusterRecords, _ error) {
+	err := backup.RunWithIdleTimeout(ctx, backupLocationTimeout, func(ctx context.Context) (err error) {
+		records, err = backup.ReadClusterRecords(ctx, config.BackupURL, config.ClusterID)
+		return err
+	})
+	return records, err
 }
 
 // recordHistory returns nil once the backup location has the marker of a history that has only its genesis record.

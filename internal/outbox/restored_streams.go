@@ -49,11 +49,11 @@ func (m *partitionMember) commitRestoredStreams(ctx context.Context, term uint64
 func (m *partitionMember) readManifest(ctx context.Context) (*outboxpb.RestoreManifest, error) {
 	ctx, cancel := context.WithTimeout(ctx, backupLocationTimeout)
 	defer cancel()
-	records, err := backup.ReadClusterRecords(ctx, m.node.Config.BackupURL, m.node.Config.ClusterID)
+	manifest, err := backup.ReadManifest(ctx, m.node.Config.BackupURL, m.node.Config.ClusterID)
 	if err != nil {
 		return nil, err
 	}
-	return archive.DecodeManifest(records.Manifest, m.node.Config)
+	return archive.DecodeManifest(manifest, m.node.Config)
 }
 
 // restoreStreams commits the first entry of each restored partition without waiting for a request, so that the status lists
