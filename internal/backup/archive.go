@@ -193,7 +193,7 @@ func (r *SegmentRepository) RemoveSegments(ctx context.Context, generation uint6
 		return err
 	}
 	// Without the permission to list uploads the parts stay, and each backup logs that.
-	_ = r.abortUploads(ctx, r.prefix, r.prefix+Segment{After: generation}.String())
+	_ = r.abortSupersededUploads(ctx, r.prefix+Segment{After: generation}.String())
 	for _, key := range slices.Backward(keys) {
 		if segment, _ := r.parseKey(key); segment.Through == 0 || segment.Through >= generation || maxCount == 0 {
 			continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"path"
 	"slices"
 	"strings"
 
@@ -32,7 +33,7 @@ func (r *Repository) parseErasedGeneration(key string) (generation uint64) {
 // before generation. SelectParent then returns no backup that may have.
 func (r *Repository) SetErasedGeneration(generation uint64) { r.erasedGeneration = generation }
 
-// FindUnerasedGeneration returns the newest generation of an object, verified or not, that may have something that was
+// FindUnerasedGeneration returns the newest generation of an object or a multipart upload that may have something that was
 // deleted or replaced at or before erasedGeneration, or 0. Two backups above the result remove all those objects, and
 // RemoveReplacedBackups those of the shard's ancestors, which count too. reached is the highest erasedGeneration for which
 // newest would be 0.
@@ -43,6 +44,11 @@ func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneratio
 		keys, err := owner.listKeys(ctx)
 		if err != nil {
 			return 0, 0, err
+		}
+		// Without the permission to list uploads the parts stay, and each backup logs that.
+		uploads, _ := owner.listUploads(ctx, owner.getParentPrefix())
+		for _, upload := range uploads {
+			keys = append(keys, owner.prefix+path.Base(upload.key))
 		}
 		for _, key := range keys {
 			generation, isValid := owner.parseGeneration(key)

@@ -3,22 +3,42 @@ package backup
 import (
 	"context"
 	"fmt"
+	"path"
+	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"github.com/bilmora/genpin/internal/cluster"
 )
 
 // abortTimeout bounds the removal of a failed upload, which also runs while the process stops.
 const abortTimeout = 5 * time.Second
 
-// AbortOldUploads removes the multipart uploads that writers which crashed have left behind, and that two verified
-// backups have superseded. It needs the permission s3:ListBucketMultipartUploads, which backups themselves do not.
+// AbortOldUploads removes the multipart uploads that writers which crashed have left behind: those of an interrupted restore, and
+// those of the shard or its ancestors that two verified backups have superseded. It needs the permission
+// s3:ListBucketMultipartUploads, which backups themselves do not.
 func (r *Repository) AbortOldUploads(ctx context.Context, backups []Backup) error {
-	if len(backups) < RetainedCount {
-		return nil
+	var lastName string
+	if len(backups) >= RetainedCount {
+		lastName = path.Base(backups[RetainedCount-1].name)
 	}
-	return r.abortUploads(ctx, r.prefix, backups[RetainedCount-1].name)
+	for splitCount := range r.shard.SplitCount + 1 {
+		owner := r.getRelative(cluster.GetShardID(r.shard).GetAncestor(splitCount))
+		if err := owner.abortSupersededUploads(ctx, owner.prefix+lastName); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// getParentPrefix returns the prefix that l, a shard's or a set's part of one history, shares with that of other histories.
+func (l *location) getParentPrefix() string { return path.Dir(path.Dir(l.prefix)) + "/" }
+
+// abortSupersededUploads aborts the uploads of l up to lastKey, and all of its other histories. Each attempt of a restore has its own.
+func (l *location) abortSupersededUploads(ctx context.Context, lastKey string) error {
+	return l.abortUploads(ctx, l.getParentPrefix(), func(key string) bool { return key <= lastKey || !strings.HasPrefix(key, l.prefix) })
 }
 
 // abortFailedUpload removes what a failed write of key has uploaded. The upload manager tries that too, but with the
@@ -26,14 +46,17 @@ func (r *Repository) AbortOldUploads(ctx context.Context, backups []Backup) erro
 func (l *location) abortFailedUpload(ctx context.Context, key string) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortTimeout)
 	defer cancel()
-	return l.abortUploads(ctx, key, key)
+	return l.abortUploads(ctx, key, func(found string) bool { return found == key })
 }
 
-// abortUploads aborts the multipart uploads whose keys begin with prefix and are at most lastKey. Only S3 has any.
-func (l *location) abortUploads(ctx context.Context, prefix, lastKey string) error {
+// multipartUpload is an upload that is neither complete nor aborted. Its key lacks the bucket's prefix.
+type multipartUpload struct{ key, id string }
+
+// listUploads returns the multipart uploads whose keys begin with prefix. Only S3 has any.
+func (l *location) listUploads(ctx context.Context, prefix string) (uploads []multipartUpload, _ error) {
 	var client *s3.Client
 	if !l.bucket.As(&client) {
-		return nil
+		return nil, nil
 	}
 	pages := s3.NewListMultipartUploadsPaginator(client, &s3.ListMultipartUploadsInput{
 		Bucket: &l.bucketName, Prefix: aws.String(l.bucketPrefix + prefix),
@@ -41,21 +64,34 @@ func (l *location) abortUploads(ctx context.Context, prefix, lastKey string) err
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
 		if isNoSuchUpload(err) {
-			return nil
+			break
 		} else if err != nil {
-			return fmt.Errorf("list multipart uploads: %w", err)
+			return nil, fmt.Errorf("list multipart uploads: %w", err)
 		}
 		for _, upload := range page.Uploads {
-			if aws.ToString(upload.Key) > l.bucketPrefix+lastKey {
-				continue
-			}
-			_, err := client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &l.bucketName, Key: upload.Key, UploadId: upload.UploadId})
-			if err != nil && !isNoSuchUpload(err) {
-				return fmt.Errorf("abort the multipart upload of %s: %w", aws.ToString(upload.Key), err)
-			}
+			uploads = append(uploads, multipartUpload{strings.TrimPrefix(aws.ToString(upload.Key), l.bucketPrefix), aws.ToString(upload.UploadId)})
 		}
 	}
-	return nil
+	return uploads, nil
+}
+
+// abortUploads aborts the results of listUploads for whose keys isAbandoned holds.
+func (l *location) abortUploads(ctx context.Context, prefix string, isAbandoned func(key string) bool) error {
+	uploads, err := l.listUploads(ctx, prefix)
+	var client *s3.Client
+	l.bucket.As(&client)
+	for _, upload := range uploads {
+		if !isAbandoned(upload.key) {
+			continue
+		}
+		_, err := client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{
+			Bucket: &l.bucketName, Key: aws.String(l.bucketPrefix + upload.key), UploadId: &upload.id,
+		})
+		if err != nil && !isNoSuchUpload(err) {
+			return fmt.Errorf("abort the multipart upload of %s: %w", upload.key, err)
+		}
+	}
+	return err
 }
 
 func isNoSuchUpload(err error) bool { return getS3ErrorCode(err) == "NoSuchUpload" }

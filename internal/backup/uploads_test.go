@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/bilmora/genpin/internal/backup/backuptest"
+	"github.com/bilmora/genpin/internal/cluster"
 )
 
 func openS3Repository(t *testing.T) (r *Repository, client *s3.Client, listUploads func() []string) {
@@ -55,4 +57,29 @@ func TestUploadOfCrashedWriterIsAbortedOnceSuperseded(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, r.AbortOldUploads(t.Context(), backups))
 	require.Equal(t, []string{runningKey}, listUploads())
+}
+
+func TestUploadsOfAnInterruptedRestoreAndOfAnAncestorDelayErasureUntilAborted(t *testing.T) {
+	ancestor, client, listUploads := openS3Repository(t)
+	r := ancestor.getRelative(cluster.GetShardID(ancestor.shard).GetHalves()[0])
+	r.SetErasedGeneration(2)
+	writeBackup(t, r, 3, 1)
+	writeBackup(t, r, 4, 1)
+	backups, err := r.ListBackups(t.Context())
+	require.NoError(t, err)
+	otherHistory := fmt.Sprintf("%s%016x/", r.getParentPrefix(), 9)
+	for _, name := range []string{ancestor.prefix + "00000000000000000002-0", otherHistory + "00000000000000000007-0"} {
+		key := "nested/" + name + checkpointSuffix
+		_, err := client.CreateMultipartUpload(t.Context(), &s3.CreateMultipartUploadInput{Bucket: &r.bucketName, Key: &key})
+		require.NoError(t, err)
+		_, reached, err := r.FindUnerasedGeneration(t.Context(), 2)
+		require.NoError(t, err)
+		require.Zero(t, reached, key)
+
+		require.NoError(t, r.AbortOldUploads(t.Context(), backups))
+		require.Empty(t, listUploads())
+		_, reached, err = r.FindUnerasedGeneration(t.Context(), 2)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, reached, key)
+	}
 }

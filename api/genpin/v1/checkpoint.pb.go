@@ -108,8 +108,9 @@ func (x *FetchCheckpointRequest) GetSplitCount() uint32 {
 // previous frame's.
 //
 // A backup is the object CLUSTER/STORE-SHARD/HISTORY/GENERATION-RANDOM.checkpoint in backup_url. It counts once it has been
-// read back and has a .verified marker. An increment is called GENERATION-RANDOM.after-PARENT.checkpoint, where PARENT is
-// the GENERATION-RANDOM of another backup. Each key in it replaces that key's versions in its ancestors. Write no backup to
+// read back and has a .verified marker. An increment is called GENERATION-RANDOM.checked.after-PARENT.checkpoint, where PARENT
+// is the part of another backup's name before ".after-" or ".checkpoint". Those of format version 4 lack ".checked".
+// Each key in it replaces that key's versions in its ancestors. Write no backup to
 // a location that lacks the cluster's marker. The outbox trims its archive only below the backups that it finds there.
 type CheckpointData struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -289,10 +290,16 @@ func (s *Shard) writeBackup(current *View, repository *backup.Repository, parent
 		return err
 	}
 	s.rememberChanges(backups, snapshot.state.Generation)
-	if err := repository.AbortOldUploads(snapshot.ctx, backups); err != nil {
-		s.logger.Warn("cannot remove abandoned uploads", "error", err)
+	abortErr := repository.AbortOldUploads(snapshot.ctx, backups)
+	err = s.checkBackupErasure(snapshot.ctx, repository)
+	if abortErr != nil {
+		s.logger.Warn("cannot remove abandoned uploads", "error", abortErr)
+		if s.erasure.unerasedGeneration != 0 && s.erasure.unerasedGeneration < s.backupGeneration.Load() {
+			// A further backup would remove nothing, so the round waits for the regular ones.
+			s.erasure.unerasedGeneration = math.MaxUint64
+		}
 	}
-	return s.checkBackupErasure(snapshot.ctx, repository)
+	return err
 }
 
 // estimateBackupAge returns for how long the cluster has changed since the first of backups, or since its start if backups is empty.
