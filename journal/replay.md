@@ -10,7 +10,7 @@ An answer is a function of its request and generation, so the log needs only tho
 |---|---|
 | Count the archive's segments, as the backup schedule does | An idle cluster writes none, so it would keep old backups past the erasure deadline |
 | The erasure schedule's replicated clock | It has no time for a past generation, and `--at` needs the wall clock anyway |
-| **The objects' times** | Chosen. They only add to the two newest backups, so a wrong clock cannot make a cluster unrestorable |
+| **The objects' times** | Chosen. They only add to the two newest backups, so a wrong clock cannot make a cluster unrestorable. `--at` [uses the cuts' times](bugs/bug-k1540-restore-at-a-time.md) |
 
 The outbox's logs are trimmed as before: only the removal of backups and segments waits. Every backup of the retention is kept. Thinning them would save space, and make a restore replay more.
 

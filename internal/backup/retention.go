@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -43,24 +42,11 @@ func (r *Repository) FindRetentionStart(ctx context.Context, backups []Backup) (
 	return start, nil
 }
 
-// FindGenerationAt returns the newest complete generation that segments had archived at instant.
-func (r *SegmentRepository) FindGenerationAt(ctx context.Context, segments Segments, instant time.Time) (uint64, error) {
-	var failure error
-	laterIndex, _ := slices.BinarySearchFunc(segments, instant, func(segment Segment, instant time.Time) int {
-		writeTime, err := r.fetchWriteTime(ctx, r.prefix+segment.String())
-		if err != nil && !IsNotFound(err) {
-			failure = err
-		}
-		if writeTime.After(instant) {
-			return 1
-		}
-		return -1
-	})
-	if failure != nil {
-		return 0, failure
+// FetchUploadTime returns a time by which segment was stored. S3 rounds an object's time down to a second.
+func (r *SegmentRepository) FetchUploadTime(ctx context.Context, segment Segment) (time.Time, error) {
+	writeTime, err := r.fetchWriteTime(ctx, r.prefix+segment.String())
+	if err == nil && writeTime.Nanosecond() == 0 {
+		writeTime = writeTime.Add(time.Second)
 	}
-	if laterIndex == 0 || segments[laterIndex-1].Complete == 0 {
-		return 0, permanentError{fmt.Errorf("the archive begins after %s", instant.Format(time.RFC3339))}
-	}
-	return segments[laterIndex-1].Complete, nil
+	return writeTime, err
 }

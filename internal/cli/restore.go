@@ -68,7 +68,7 @@ Nothing of the lost cluster is changed. If the command is interrupted, repeat it
 it discards. Until the nodes start, it can be repeated with other flags.
 
 A damaged backup is replaced by the older one, and the restore stops before a damaged or missing part of the archive.
---at reaches back by archive_retention, and at least to each shard's older backup. The state at a time can be 2 s older.
+--at reaches back by archive_retention, and at least to each shard's older backup. A time is by the clock of outbox set 0.
 With --keep-later-writes, transactions stay whole, but a later one can exist without an earlier one, and a producer that
 resends the earlier one can overwrite it. It still ends before a "load --replace" whose rows were not archived.
 The text shows 32 bytes of each source checkpoint, and --json all of it.`,

@@ -191,6 +191,7 @@ func (m *sequencerMember) commitDraft(edit func(*sequencer.Draft) error) (*cutlo
 
 func (m *sequencerMember) commitCut(term uint64, cut *outboxpb.Cut) error {
 	cut.RaftEpoch = replication.GetEpoch(term)
+	cut.ProposalUnixMicros = time.Now().UnixMicro()
 	data, err := cut.MarshalVT()
 	if err != nil {
 		return err

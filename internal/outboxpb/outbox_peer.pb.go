@@ -998,9 +998,11 @@ type Cut struct {
 	// An entry that has this field has no other, and is no cut. See OutboxService.RecordPublication.
 	RecordedPublication uint64 `protobuf:"varint,31,opt,name=recorded_publication,json=recordedPublication,proto3" json:"recorded_publication,omitempty"`
 	// Absent until the sequencer first records it, which needs format version 4.
-	Erasure       *v1.ErasureSchedule `protobuf:"bytes,50,opt,name=erasure,proto3" json:"erasure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Erasure *v1.ErasureSchedule `protobuf:"bytes,50,opt,name=erasure,proto3" json:"erasure,omitempty"`
+	// When the cut was proposed, by the leader's wall clock. Only "restore --at TIME" uses it. Release d64f3d93 leaves it 0.
+	ProposalUnixMicros int64 `protobuf:"varint,90,opt,name=proposal_unix_micros,json=proposalUnixMicros,proto3" json:"proposal_unix_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -1199,6 +1201,13 @@ func (x *Cut) GetErasure() *v1.ErasureSchedule {
 		return x.Erasure
 	}
 	return nil
+}
+
+func (x *Cut) GetProposalUnixMicros() int64 {
+	if x != nil {
+		return x.ProposalUnixMicros
+	}
+	return 0
 }
 
 type PartitionSource struct {
@@ -2321,7 +2330,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
 	"headSchema\x123\n" +
 	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\x12*\n" +
-	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xa4\b\n" +
+	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xd6\b\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2352,7 +2361,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
 	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication\x124\n" +
-	"\aerasure\x182 \x01(\v2\x1a.genpin.v1.ErasureScheduleR\aerasureJ\x04\b\x15\x10\x16\"\x97\x01\n" +
+	"\aerasure\x182 \x01(\v2\x1a.genpin.v1.ErasureScheduleR\aerasure\x120\n" +
+	"\x14proposal_unix_micros\x18Z \x01(\x03R\x12proposalUnixMicrosJ\x04\b\x15\x10\x16\"\x97\x01\n" +
 	"\x0fPartitionSource\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.genpin.v1.SourceProgressR\x06source\x123\n" +

@@ -900,6 +900,13 @@ func (m *Cut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProposalUnixMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProposalUnixMicros))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Erasure != nil {
 		size, err := m.Erasure.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2604,6 +2611,9 @@ func (m *Cut) SizeVT() (n int) {
 	if m.Erasure != nil {
 		l = m.Erasure.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ProposalUnixMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProposalUnixMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5726,6 +5736,25 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProposalUnixMicros", wireType)
+			}
+			m.ProposalUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProposalUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11162,6 +11191,25 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 90:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProposalUnixMicros", wireType)
+			}
+			m.ProposalUnixMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProposalUnixMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,7 +33,7 @@ type Options struct {
 	SourceID string
 	// MaxGeneration bounds the restored generation, unless it is 0.
 	MaxGeneration uint64
-	// Time, unless it is zero, sets MaxGeneration to the newest generation that was archived by then.
+	// Time, unless it is zero, sets MaxGeneration to the newest generation that the outbox had proposed by then.
 	Time time.Time
 	// IsExact refuses to restore an earlier generation than MaxGeneration.
 	IsExact bool
@@ -78,10 +78,7 @@ func restoreCluster(ctx context.Context, config *cluster.Config, options *Option
 	}
 	defer lost.history.Close()
 	if !options.Time.IsZero() {
-		options.MaxGeneration, err = retryRead(ctx, options, func(ctx context.Context) (uint64, error) {
-			return lost.history.GetArchive(0).FindGenerationAt(ctx, lost.objects.archives[0], options.Time)
-		})
-		if err != nil {
+		if options.MaxGeneration, err = lost.findGenerationAt(ctx, options.Time); err != nil {
 			return nil, err
 		}
 	}
