@@ -102,6 +102,7 @@ var violationCases = map[checker.Promise]map[string][]edit{
 		"default read of a lagging source": {replaceStep(buildRead("source error", 30, featureQuery, 13, newFeatures))},
 		"lease of a stricter read":         {replaceText("tolerant read", "max_staleness {seconds: 9}", "")},
 		"bounded read refused":             {replaceText("source error", featureQuery, featureQuery+" max_staleness {seconds: 9}")},
+		"error without a lag":              {replaceStep(step{"source marker", 30, history.CreateSourceMarker, "", `marker: 12`, nil})},
 		"error names no source":            {failStep("source error", codes.FailedPrecondition, "SOURCE_LAGGING", map[string]string{"stream": "s"})},
 	},
 	checker.Isolation: {"probe refused": {failStep("lagging read", codes.ResourceExhausted, "OVERLOADED", nil)}},

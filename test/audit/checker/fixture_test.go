@@ -152,6 +152,8 @@ func buildValidSteps() []step {
 		{"source commit", 25, history.SourceCommit, `events {put_node {id: "marker-9"}}`, "", nil},
 		{"lagging read", 29, history.Probe, featureQuery, formatMetadata(12) + `lease_duration {seconds: 60} staleness {seconds: 4} ` + newFeatures, nil},
 		{"open source", 24, history.OpenStream, `stream: "crm" follows_source: true max_source_lag {seconds: 2}`, `stream: "crm" epoch: 1 next_sequence: 1`, nil},
+		{"source marker", 24, history.CreateSourceMarker, "", `marker: 12`, nil},
+		{"marker report", 24, history.Append, `stream: "crm" epoch: 1 first_sequence: 1 source_marker: 12`, `generation: 12`, nil},
 		{"fresh append", 29, history.Append, `transactions {events {put_node {id: "marker-10"}}}`, `offset: 21 generation: 13`, nil},
 		{"source error", 30, history.GetContext, featureQuery, "", &history.Error{Code: codes.FailedPrecondition, Reason: "SOURCE_LAGGING", Metadata: map[string]string{"stream": "crm"}}},
 		{"tolerant read", 30, history.GetContext, featureQuery + ` max_staleness {seconds: 9}`, formatMetadata(13) + `lease_duration {seconds: 60} staleness {seconds: 6} ` + newFeatures, nil},
@@ -178,6 +180,7 @@ var messageTypes = map[history.Method][2]proto.Message{
 	history.OpenCluster:        {&genpinv1.OpenClusterRequest{}, &genpinv1.OpenClusterResponse{}},
 	history.GetContext:         {&genpinv1.GetContextRequest{}, &genpinv1.GetContextResponse{}},
 	history.Probe:              {&genpinv1.GetContextRequest{}, &genpinv1.GetContextResponse{}},
+	history.CreateSourceMarker: {&genpinv1.CreateSourceMarkerRequest{}, &genpinv1.CreateSourceMarkerResponse{}},
 	history.SourceCommit:       {&genpinv1.Transaction{}, &genpinv1.AppendResponse{}},
 	history.WatchGenerations:   {&genpinv1.WatchGenerationsRequest{}, &genpinv1.WatchGenerationsResponse{}},
 }

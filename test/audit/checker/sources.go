@@ -17,17 +17,24 @@ type followedStream struct {
 	maxLag time.Duration
 	// deletionTime is when the first DeleteStream call was sent, or 0.
 	deletionTime time.Duration
+	// reports holds the acknowledged appends with a source_marker.
+	reports []markerReport
 }
+
+// markerReport says that generation, and every later one, has a stream's source up to marker.
+type markerReport struct{ generation, marker uint64 }
 
 // sourceIndex holds the calls that concern followed streams.
 type sourceIndex struct {
 	streams map[string]*followedStream
 	// tokenBounds holds, for each lease and page token, the highest max_staleness of a read that led to it.
 	tokenBounds map[string]time.Duration
+	// markerTimes holds, for each source marker, when the first call that returned it was sent.
+	markerTimes map[uint64]time.Duration
 }
 
 func newSourceIndex() sourceIndex {
-	return sourceIndex{streams: map[string]*followedStream{}, tokenBounds: map[string]time.Duration{}}
+	return sourceIndex{streams: map[string]*followedStream{}, tokenBounds: map[string]time.Duration{}, markerTimes: map[uint64]time.Duration{}}
 }
 
 func (c *checker) indexSourceCall(call *history.Call) {
@@ -38,6 +45,17 @@ func (c *checker) indexSourceCall(call *history.Call) {
 			c.sources.streams[request.Stream] = &followedStream{
 				maxLag: cmp.Or(request.MaxSourceLag.AsDuration(), defaultMaxSourceLag),
 			}
+		}
+	case history.CreateSourceMarker:
+		if call.Error == nil {
+			marker := decodeMessage(c, call.Response, &genpinv1.CreateSourceMarkerResponse{}).Marker
+			c.sources.markerTimes[marker] = min(cmp.Or(c.sources.markerTimes[marker], call.Sent), call.Sent)
+		}
+	case history.Append:
+		request := decodeMessage(c, call.Request, &genpinv1.AppendRequest{})
+		if stream := c.sources.streams[request.Stream]; stream != nil && request.SourceMarker != 0 && call.Error == nil {
+			generation := decodeMessage(c, call.Response, &genpinv1.AppendResponse{}).Generation
+			stream.reports = append(stream.reports, markerReport{generation, request.SourceMarker})
 		}
 	case history.DeleteStream:
 		request := decodeMessage(c, call.Request, &genpinv1.DeleteStreamRequest{})
@@ -66,7 +84,7 @@ func (s *sourceIndex) indexTokens(request *genpinv1.GetContextRequest, response 
 }
 
 // checkSourceBounds checks that no answer pairs a write with a state of a source that is older by more than the caller
-// has allowed, and that SOURCE_LAGGING names a followed stream.
+// has allowed, and that SOURCE_LAGGING names a followed stream that lags.
 func (c *checker) checkSourceBounds(applied []*write) {
 	var lastSubmissions []*write
 	var sourceWrites []*write
@@ -129,8 +147,24 @@ func (c *checker) checkSourceError(r *read) {
 		return
 	}
 	c.Coverage["reads that a lagging source failed"]++
-	if c.sources.streams[failure.Metadata["stream"]] == nil || r.request.MaxStaleness != nil {
+	stream := c.sources.streams[failure.Metadata["stream"]]
+	if stream == nil || r.request.MaxStaleness != nil {
 		c.addViolation(SourceLag, "%s failed with %v %v, but it has max_staleness, or that stream follows no source",
 			describeCall(r.call), failure, failure.Metadata)
+		return
+	}
+	// A read with a token may have an earlier generation.
+	if r.request.LeaseToken != "" || r.request.Walk.GetPageToken() != "" {
+		return
+	}
+	published := c.publications.getMaximumBefore(r.call.Sent)
+	for _, report := range stream.reports {
+		markerTime, isKnown := c.sources.markerTimes[report.marker]
+		// The other half of the bound is for the time between two reads of the head, by which a coordinator dates a marker.
+		if age := r.call.Received - markerTime; isKnown && report.generation <= published && age < stream.maxLag/2 {
+			c.addViolation(SourceLag, "%s failed with %v, but generation %d was published with a marker that was only %v old; the bound is %v",
+				describeCall(r.call), failure, report.generation, age, stream.maxLag)
+			return
+		}
 	}
 }

@@ -108,7 +108,7 @@ func (c *client) drawChunk(state *genpinv1.BackfillState, sequence uint64, sentK
 		}
 	}
 	if state.Store == genpinv1.Store_STORE_DOCUMENT {
-		chunk.Events = c.addNoteEvents(chunk.Events, m, sentKeys)
+		chunk.Events = c.addNoteEvents(chunk.Events, c.getSharedSpace(), m, sentKeys)
 	}
 	if c.drawChance(0.4) && c.isCapturedStreamOpen.Load() {
 		chunk.LiveStream, chunk.SourceCheckpoint = capturedStream, encodeCheckpoint(c.capturedSequence.Load()+1+c.random.Uint64N(4))

@@ -276,10 +276,10 @@ func (c *client) drawEvents(space keySpace, m marker) []*genpinv1.Event {
 			events = append(events, event)
 		}
 	}
+	events = append(events, c.drawKeyEvents(space, space.formatNodeID(0, index))...)
+	events = c.addNoteEvents(events, space, m, map[string]bool{})
 	if space != c.getSharedSpace() {
-		// Other clients write the same unique keys and notes, and this transaction may get no known position among theirs.
 		return events
 	}
-	events = append(events, c.drawKeyEvents(space.formatNodeID(0, index))...)
-	return c.insertErasure(c.addNoteEvents(events, m, map[string]bool{}), index)
+	return c.insertErasure(events, index)
 }

@@ -28,12 +28,14 @@ func (c *client) drawUniqueKey() *genpinv1.UniqueKey {
 	return &genpinv1.UniqueKey{Name: pickElement(c.entityRandom, uniqueKeyNames), Value: value}
 }
 
-// drawKeyEvents returns events that give a value of a unique key to entityID or delete it, or none.
-func (c *client) drawKeyEvents(entityID string) []*genpinv1.Event {
+// drawKeyEvents returns events that give a value of a unique key to entityID or delete it, or none. The value belongs to
+// space, because a write without a receipt has no known order among those of its generation.
+func (c *client) drawKeyEvents(space keySpace, entityID string) []*genpinv1.Event {
 	if c.Upgraded != nil || c.entityRandom.IntN(2) == 0 {
 		return nil
 	}
 	key := c.drawUniqueKey()
+	key.Value = space.prefix + key.Value
 	c.addScan(c.keyScans, fmt.Sprint("key ", key.Name, " ", key.Value), &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartKey: key}})
 	if c.entityRandom.IntN(5) == 0 {
 		return []*genpinv1.Event{{Change: &genpinv1.Event_DeleteKey{DeleteKey: &genpinv1.DeleteKey{Name: key.Name, Value: key.Value}}}}

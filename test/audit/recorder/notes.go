@@ -34,8 +34,9 @@ func (c *client) drawOwnerID() string {
 	return c.getSharedSpace().formatNodeID(0, c.random.IntN(noteOwnerCount))
 }
 
-// addNoteEvents appends changes of notes whose keys are not in sentKeys, and adds those.
-func (c *client) addNoteEvents(events []*genpinv1.Event, m marker, sentKeys map[string]bool) []*genpinv1.Event {
+// addNoteEvents appends changes of notes whose keys are not in sentKeys, and adds those. The notes of a space other
+// than the shared one belong to its first customer, so that no other client writes them.
+func (c *client) addNoteEvents(events []*genpinv1.Event, space keySpace, m marker, sentKeys map[string]bool) []*genpinv1.Event {
 	if !c.usesNotes() {
 		return events
 	}
@@ -43,6 +44,9 @@ func (c *client) addNoteEvents(events []*genpinv1.Event, m marker, sentKeys map[
 	for range c.random.IntN(3) {
 		id := formatNoteID(c.random.IntN(noteCount))
 		ownerID := c.drawOwnerID()
+		if space != c.getSharedSpace() {
+			ownerID = space.formatNodeID(0, 0)
+		}
 		isVector := c.drawChance(0.5)
 		key := fmt.Sprint(id, "/", ownerID, "/", isVector)
 		if sentKeys[key] {
