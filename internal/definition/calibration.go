@@ -15,6 +15,10 @@ import (
 const (
 	// QuerySampleSize is the most queries of one class that a calibration uses.
 	QuerySampleSize = 512
+	// A search with more than MaxSampledFilterBytes of CountFilterBytes is not sampled, and is therefore exact.
+	MaxSampledFilterBytes = 256 << 10
+	// MaxSampleBytes bounds the encoded queries of one sample. It has room for over three times minClassQueryCount of any size.
+	MaxSampleBytes = 32 << 20
 	// A class with fewer than minClassQueryCount queries is not measured.
 	minClassQueryCount = 32
 	// An effort suffices if the mean recall exceeds the target by this many standard errors.
@@ -68,6 +72,19 @@ func IsFiltered(class genpinv1.QueryClass) bool {
 	return class >= genpinv1.QueryClass_QUERY_CLASS_BROAD_FILTER
 }
 
+// CountFilterBytes returns the size of the filters and the predicate of query. It is the same in all parts of a search.
+func CountFilterBytes(query *genpinv1.SearchQuery) int {
+	// labelOverheadBytes is the size of a label's tag and length.
+	const labelOverheadBytes = 2
+	byteCount := query.Predicate.SizeVT()
+	for _, set := range query.Filters {
+		for _, label := range set.GetLabels() {
+			byteCount += labelOverheadBytes + len(label)
+		}
+	}
+	return byteCount
+}
+
 // SampledQuery is a search whose filters match the share Selectivity of the documents.
 type SampledQuery struct {
 	*genpinv1.SearchQuery
@@ -108,12 +125,18 @@ func GroupByShape(queries []SampledQuery) (groups [][]*genpinv1.SearchQuery) {
 	return groups
 }
 
+// FilterGroup has the curves of one result of GroupByShape. They are also among those of Class.
+type FilterGroup struct {
+	Class  genpinv1.QueryClass
+	Curves []Curve
+}
+
 // Calibrate returns the lowest efforts at which every class of curves reaches targetRecall, with their measurements.
-// So does each of filterGroups, which divide the filtered classes.
-// previous is the last calibration of the same definition, or nil. Without enough stored queries the efforts are
-// maxEffort.
+// So does each of filterGroups, which divide the filtered classes. A class that curves lacks keeps its effort.
+// previous is the last calibration of the same definition, the result of InheritEfforts, or nil. Without enough stored
+// queries the efforts are maxEffort.
 func Calibrate(
-	curves map[genpinv1.QueryClass][]Curve, filterGroups [][]Curve, targetRecall float64, maxEffort int,
+	curves map[genpinv1.QueryClass][]Curve, filterGroups []FilterGroup, targetRecall float64, maxEffort int,
 	previous *genpinv1.Calibration,
 ) *genpinv1.Calibration {
 	curves = selectMeasuredClasses(curves)
@@ -121,9 +144,6 @@ func Calibrate(
 	storedEffort := findEffort(stored, targetRecall, maxEffort)
 	effort := storedEffort
 	unfiltered := curves[genpinv1.QueryClass_QUERY_CLASS_UNFILTERED]
-	if unfiltered != nil {
-		effort = max(effort, findSampledEffort(unfiltered, targetRecall, maxEffort))
-	}
 	cautiousFilterRecall := 1 - (1-targetRecall)*cautiousFilterMissShare
 	cautiousFilterEffort := findEffort(stored, cautiousFilterRecall, maxEffort)
 	if len(unfiltered) < knownQueryCount {
@@ -132,23 +152,39 @@ func Calibrate(
 		cautiousFilterEffort = max(cautiousFilterEffort, findEffort(unfiltered, cautiousFilterRecall, maxEffort))
 	}
 	var filteredEffort, filteredCount int
-	for class := range curves {
+	measured := map[genpinv1.QueryClass]*genpinv1.ClassEffort{}
+	for class, sample := range curves {
+		if class == genpinv1.QueryClass_QUERY_CLASS_STORED {
+			continue
+		}
+		measured[class] = &genpinv1.ClassEffort{
+			QueryClass: class, Effort: uint32(findSampledEffort(sample, targetRecall, maxEffort)),
+			QueryCount: uint32(len(sample)), StoredEffort: uint32(storedEffort),
+		}
 		if IsFiltered(class) {
-			filteredEffort = max(filteredEffort, findSampledEffort(curves[class], targetRecall, maxEffort))
-			filteredCount += len(curves[class])
+			filteredCount += len(sample)
 		}
 	}
 	if filteredCount < knownQueryCount {
-		filteredEffort = max(filteredEffort, cautiousFilterEffort)
+		filteredEffort = cautiousFilterEffort
 	}
 	for _, group := range filterGroups {
-		if len(group) >= minClassQueryCount {
-			filteredEffort = max(filteredEffort, findEffort(group, targetRecall, maxEffort))
+		if len(group.Curves) >= minClassQueryCount {
+			class := measured[group.Class]
+			class.Effort = max(class.Effort, uint32(findEffort(group.Curves, targetRecall, maxEffort)))
+		}
+	}
+	classEfforts := mergeClassEfforts(measured, listClassEfforts(previous))
+	for _, class := range classEfforts {
+		if classEffort := min(adjustEffort(class, storedEffort), maxEffort); IsFiltered(class.QueryClass) {
+			filteredEffort = max(filteredEffort, classEffort)
+		} else {
+			effort = max(effort, classEffort)
 		}
 	}
 	calibration := &genpinv1.Calibration{
 		TargetRecall: targetRecall, Effort: uint32(effort), FilteredEffort: uint32(max(effort, filteredEffort)),
-		FirstStoredEffort: uint32(storedEffort), StoredEffort: uint32(storedEffort),
+		FirstStoredEffort: uint32(storedEffort), StoredEffort: uint32(storedEffort), ClassEfforts: classEfforts,
 	}
 	if previous.GetTargetRecall() == targetRecall {
 		calibration.FirstStoredEffort = previous.FirstStoredEffort
@@ -160,17 +196,19 @@ func Calibrate(
 // CheckCalibration is Calibrate for a small sample, whose uncertainty alone would raise the efforts until searches took
 // several times as long. It keeps those of previous, unless a class or a filter group misses targetRecall with them.
 func CheckCalibration(
-	curves map[genpinv1.QueryClass][]Curve, filterGroups [][]Curve, targetRecall float64, maxEffort int,
+	curves map[genpinv1.QueryClass][]Curve, filterGroups []FilterGroup, targetRecall float64, maxEffort int,
 	previous *genpinv1.Calibration,
 ) *genpinv1.Calibration {
 	calibration := Calibrate(curves, filterGroups, targetRecall, maxEffort, previous)
 	isClassMissed := func(measurement *genpinv1.RecallMeasurement) bool { return measurement.PreviousRecall < targetRecall }
-	isGroupMissed := func(group []Curve) bool {
-		return len(group) >= minClassQueryCount && computeMean(listRecalls(group, GetEffort(previous, true), maxEffort)) < targetRecall
+	isGroupMissed := func(group FilterGroup) bool {
+		recalls := listRecalls(group.Curves, GetEffort(previous, true), maxEffort)
+		return len(recalls) >= minClassQueryCount && computeMean(recalls) < targetRecall
 	}
 	isComparable := previous.GetTargetRecall() == targetRecall && len(calibration.Measurements) > 0
 	if isComparable && !slices.ContainsFunc(calibration.Measurements, isClassMissed) && !slices.ContainsFunc(filterGroups, isGroupMissed) {
 		calibration.Effort, calibration.FilteredEffort = previous.Effort, previous.FilteredEffort
+		calibration.ClassEfforts = listClassEfforts(previous)
 		calibration.Measurements = listMeasurements(selectMeasuredClasses(curves), calibration, previous, maxEffort)
 	}
 	return calibration
@@ -192,7 +230,7 @@ func listMeasurements(
 		measurement := &genpinv1.RecallMeasurement{
 			QueryClass: class, QueryCount: uint32(len(recalls)), Recall: computeMean(recalls), RecallP05: recalls[len(recalls)/20],
 		}
-		if previous != nil {
+		if previous.GetTargetRecall() != 0 {
 			measurement.PreviousRecall = computeMean(listRecalls(curves[class], GetEffort(previous, IsFiltered(class)), maxEffort))
 		}
 		measurements = append(measurements, measurement)

@@ -92,7 +92,7 @@ func TestHardFilterIsNotHiddenByEasyOnesOfItsSelectivity(t *testing.T) {
 	hard := slices.Repeat([]Curve{{0.9, 0.9, 0.9, 0.9, 0.96}}, 40)
 	curves := map[genpinv1.QueryClass][]Curve{stored: easy, narrow: slices.Concat(easy, hard)}
 	require.EqualValues(t, 0, Calibrate(curves, nil, 0.95, testMaxEffort, nil).FilteredEffort)
-	require.EqualValues(t, 4, Calibrate(curves, [][]Curve{easy, hard}, 0.95, testMaxEffort, nil).FilteredEffort)
+	require.EqualValues(t, 4, Calibrate(curves, []FilterGroup{{narrow, easy}, {narrow, hard}}, 0.95, testMaxEffort, nil).FilteredEffort)
 }
 
 func TestSmallSampleChangesTheEffortsOnlyIfTheyMissTheTarget(t *testing.T) {
@@ -100,13 +100,13 @@ func TestSmallSampleChangesTheEffortsOnlyIfTheyMissTheTarget(t *testing.T) {
 	sufficient := classes{stored: buildCurves(64, 10), unfiltered: buildCurves(64, 10), narrow: buildCurves(64, 12)}
 	for name, test := range map[string]struct {
 		curves                 classes
-		filterGroups           [][]Curve
+		filterGroups           []FilterGroup
 		targetRecall           float64
 		effort, filteredEffort uint32
 	}{
 		"they suffice":           {sufficient, nil, 0.95, 10, 12},
 		"a class misses":         {classes{stored: buildCurves(64, 10), unfiltered: buildCurves(64, 11)}, nil, 0.95, 15, 15},
-		"a filter group misses":  {sufficient, [][]Curve{buildCurves(40, 20)}, 0.95, 15, 20},
+		"a filter group misses":  {sufficient, []FilterGroup{{narrow, buildCurves(40, 20)}}, 0.95, 15, 20},
 		"the target has changed": {sufficient, nil, 0.955, 15, 15},
 		"nothing is measured":    {classes{}, nil, 0.95, testMaxEffort, testMaxEffort},
 	} {

@@ -12,9 +12,10 @@ const (
 	MinRowCount = 1000
 
 	// A periodic calibration follows the last one after at least MinCalibrationInterval. It and a repeated training also
-	// wait for restFactor times the duration of their predecessor, which bounds their share of the CPU.
+	// wait for restFactor times the duration of their predecessor, which bounds their share of the CPU, but for at most maxRest.
 	MinCalibrationInterval = 30 * time.Second
 	restFactor             = 20
+	maxRest                = 5 * time.Minute
 	// A quick calibration is due at once if this share of the rows was added, replaced or removed since the last one.
 	urgentChangeShare = 0.2
 
@@ -63,6 +64,8 @@ type Observation struct {
 type IndexObservation struct {
 	Requirement
 	RowCount uint64
+	// IsRowCountEstimated is set if some shard has not reported, so that RowCount is extrapolated from the others.
+	IsRowCountEstimated bool
 	// LastWriteGeneration is the newest generation that has changed a document.
 	LastWriteGeneration uint64
 	// UncalibratedRowShare is the share of the rows that was written after the active definition's calibration began.
@@ -83,13 +86,30 @@ type IndexObservation struct {
 // PastStep describes a step that has ended.
 type PastStep struct{ Age, Duration time.Duration }
 
-func (p PastStep) hasRested() bool { return p.Age >= restFactor*p.Duration }
+func (p PastStep) hasRested() bool { return p.Age >= min(restFactor*p.Duration, maxRest) }
+
+// hasYielded reports whether the other steps have had as much time as this one.
+func (p PastStep) hasYielded() bool { return p.Age >= min(p.Duration, maxRest) }
+
+// RecentDurations has the elapsed times of the last repetitions of a step, newest first, and 0 for those before the first.
+type RecentDurations [3]time.Duration
+
+// AddDuration records one repetition.
+func (r *RecentDurations) AddDuration(elapsed time.Duration) {
+	copy(r[1:], r[:])
+	r[0] = elapsed
+}
+
+// EstimateWork returns the PastStep.Duration. An elapsed time includes the pauses and timeouts of every host, which
+// only ever add to it, so the least one is closest to the work.
+func (r *RecentDurations) EstimateWork() time.Duration { return slices.Min(r[:]) }
 
 // Decide returns the next step. An index whose recall may be too low precedes every training.
 func Decide(observation Observation) Step {
 	for _, entry := range observation.Manifest.GetEntries() {
 		isKept := func(index IndexObservation) bool {
-			return index.Key == GetKey(entry) && (index.RowCount >= MinRowCount/2 || (index.Key == KeywordsKey && index.RowCount > 0))
+			hasRows := index.RowCount >= MinRowCount/2 || (index.Key == KeywordsKey && index.RowCount > 0)
+			return index.Key == GetKey(entry) && (hasRows || index.IsRowCountEstimated)
 		}
 		if !slices.ContainsFunc(observation.Indexes, isKept) {
 			return Step{ActionRemove, GetKey(entry)}
@@ -148,7 +168,7 @@ func (o IndexObservation) isExpired(active *genpinv1.DefinitionReference, maxAge
 func (o IndexObservation) haveRowsChanged(calibration *genpinv1.Calibration) bool {
 	hasShrunk := float64(o.RowCount) <= (1-urgentChangeShare)*float64(calibration.RowCount)
 	hasChanged := hasShrunk || o.UncalibratedRowShare >= urgentChangeShare
-	return hasChanged && o.LastCalibration.Age >= o.LastCalibration.Duration
+	return hasChanged && o.LastCalibration.hasYielded()
 }
 
 // isCalibrationUrgent reports whether calibration was made for another target or kind of searches.
@@ -164,7 +184,7 @@ func (o IndexObservation) isCalibrationUrgent(calibration *genpinv1.Calibration)
 	hasFirstUnfiltered := unfilteredCount < knownQueryCount && o.UnfilteredQueryCount >= QuerySampleSize
 	hasFirstFiltered := filteredCount < knownQueryCount && o.FilteredQueryCount >= QuerySampleSize
 	// Searches that match no document give no measurement, so they must not make this true again at once.
-	hasFirstQueries := (hasFirstUnfiltered || hasFirstFiltered) && o.LastCalibration.Age >= o.LastCalibration.Duration &&
+	hasFirstQueries := (hasFirstUnfiltered || hasFirstFiltered) && o.LastCalibration.hasYielded() &&
 		o.LastCalibration.Age >= MinCalibrationInterval/10
 	return calibration.TargetRecall != o.TargetRecall || hasFirstQueries
 }

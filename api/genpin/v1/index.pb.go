@@ -536,8 +536,10 @@ type Calibration struct {
 	RowCount    uint64  `protobuf:"varint,8,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	NewRowShare float64 `protobuf:"fixed64,9,opt,name=new_row_share,json=newRowShare,proto3" json:"new_row_share,omitempty"`
 	// The generation at which the queries were compared with exact search.
-	Generation    uint64               `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
-	Measurements  []*RecallMeasurement `protobuf:"bytes,6,rep,name=measurements,proto3" json:"measurements,omitempty"`
+	Generation   uint64               `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
+	Measurements []*RecallMeasurement `protobuf:"bytes,6,rep,name=measurements,proto3" json:"measurements,omitempty"`
+	// One for each class of sampled searches that this calibration or an earlier one has measured, under any definition.
+	ClassEfforts  []*ClassEffort `protobuf:"bytes,10,rep,name=class_efforts,json=classEfforts,proto3" json:"class_efforts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,84 @@ func (x *Calibration) GetMeasurements() []*RecallMeasurement {
 	return nil
 }
 
+func (x *Calibration) GetClassEfforts() []*ClassEffort {
+	if x != nil {
+		return x.ClassEfforts
+	}
+	return nil
+}
+
+// ClassEffort is the effort that one class of searches has needed. It holds until a comparable sample replaces it.
+type ClassEffort struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	QueryClass QueryClass             `protobuf:"varint,1,opt,name=query_class,json=queryClass,proto3,enum=genpin.v1.QueryClass" json:"query_class,omitempty"`
+	Effort     uint32                 `protobuf:"varint,2,opt,name=effort,proto3" json:"effort,omitempty"`
+	// The size of the sample.
+	QueryCount uint32 `protobuf:"varint,3,opt,name=query_count,json=queryCount,proto3" json:"query_count,omitempty"`
+	// Calibration.stored_effort of the same measurement. If that rises later, the class gets as much more.
+	StoredEffort  uint32 `protobuf:"varint,4,opt,name=stored_effort,json=storedEffort,proto3" json:"stored_effort,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClassEffort) Reset() {
+	*x = ClassEffort{}
+	mi := &file_genpin_v1_index_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClassEffort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClassEffort) ProtoMessage() {}
+
+func (x *ClassEffort) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_index_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClassEffort.ProtoReflect.Descriptor instead.
+func (*ClassEffort) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ClassEffort) GetQueryClass() QueryClass {
+	if x != nil {
+		return x.QueryClass
+	}
+	return QueryClass_QUERY_CLASS_UNSPECIFIED
+}
+
+func (x *ClassEffort) GetEffort() uint32 {
+	if x != nil {
+		return x.Effort
+	}
+	return 0
+}
+
+func (x *ClassEffort) GetQueryCount() uint32 {
+	if x != nil {
+		return x.QueryCount
+	}
+	return 0
+}
+
+func (x *ClassEffort) GetStoredEffort() uint32 {
+	if x != nil {
+		return x.StoredEffort
+	}
+	return 0
+}
+
 // RecallMeasurement is the share of the exact top k that approximate search has returned for one class of queries.
 type RecallMeasurement struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -651,7 +731,7 @@ type RecallMeasurement struct {
 
 func (x *RecallMeasurement) Reset() {
 	*x = RecallMeasurement{}
-	mi := &file_genpin_v1_index_proto_msgTypes[7]
+	mi := &file_genpin_v1_index_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +743,7 @@ func (x *RecallMeasurement) String() string {
 func (*RecallMeasurement) ProtoMessage() {}
 
 func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_index_proto_msgTypes[7]
+	mi := &file_genpin_v1_index_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +756,7 @@ func (x *RecallMeasurement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecallMeasurement.ProtoReflect.Descriptor instead.
 func (*RecallMeasurement) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_index_proto_rawDescGZIP(), []int{7}
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecallMeasurement) GetQueryClass() QueryClass {
@@ -724,7 +804,7 @@ type GetIndexStateRequest struct {
 
 func (x *GetIndexStateRequest) Reset() {
 	*x = GetIndexStateRequest{}
-	mi := &file_genpin_v1_index_proto_msgTypes[8]
+	mi := &file_genpin_v1_index_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +816,7 @@ func (x *GetIndexStateRequest) String() string {
 func (*GetIndexStateRequest) ProtoMessage() {}
 
 func (x *GetIndexStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_index_proto_msgTypes[8]
+	mi := &file_genpin_v1_index_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +829,7 @@ func (x *GetIndexStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetIndexStateRequest.ProtoReflect.Descriptor instead.
 func (*GetIndexStateRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_index_proto_rawDescGZIP(), []int{8}
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetIndexStateRequest) GetTakeQueriesOf() *IndexEntry {
@@ -765,15 +845,17 @@ type IndexHostState struct {
 	BuiltDefinitionIds []uint64       `protobuf:"fixed64,1,rep,packed,name=built_definition_ids,json=builtDefinitionIds,proto3" json:"built_definition_ids,omitempty"`
 	SampledQueries     []*SearchQuery `protobuf:"bytes,2,rep,name=sampled_queries,json=sampledQueries,proto3" json:"sampled_queries,omitempty"`
 	// One for each index of the schema, if the host holds shard 0.
-	Indexes       []*IndexStatus `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
-	IsController  bool           `protobuf:"varint,4,opt,name=is_controller,json=isController,proto3" json:"is_controller,omitempty"`
+	Indexes      []*IndexStatus `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty"`
+	IsController bool           `protobuf:"varint,4,opt,name=is_controller,json=isController,proto3" json:"is_controller,omitempty"`
+	// One for each readable shard of the host and each index of the schema.
+	RowCounts     []*ShardRowCount `protobuf:"bytes,5,rep,name=row_counts,json=rowCounts,proto3" json:"row_counts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexHostState) Reset() {
 	*x = IndexHostState{}
-	mi := &file_genpin_v1_index_proto_msgTypes[9]
+	mi := &file_genpin_v1_index_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +867,7 @@ func (x *IndexHostState) String() string {
 func (*IndexHostState) ProtoMessage() {}
 
 func (x *IndexHostState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_index_proto_msgTypes[9]
+	mi := &file_genpin_v1_index_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +880,7 @@ func (x *IndexHostState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexHostState.ProtoReflect.Descriptor instead.
 func (*IndexHostState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_index_proto_rawDescGZIP(), []int{9}
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexHostState) GetBuiltDefinitionIds() []uint64 {
@@ -829,6 +911,100 @@ func (x *IndexHostState) GetIsController() bool {
 	return false
 }
 
+func (x *IndexHostState) GetRowCounts() []*ShardRowCount {
+	if x != nil {
+		return x.RowCounts
+	}
+	return nil
+}
+
+// ShardRowCount describes the newest rows of one index in one shard.
+type ShardRowCount struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  IndexKind              `protobuf:"varint,1,opt,name=kind,proto3,enum=genpin.v1.IndexKind" json:"kind,omitempty"`
+	Name  string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Shard uint32                 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	// That of shard, as in ShardIdentity.
+	SplitCount uint32 `protobuf:"varint,4,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	RowCount   uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// No later generation has changed a document of the shard.
+	LastWriteGeneration uint64 `protobuf:"varint,6,opt,name=last_write_generation,json=lastWriteGeneration,proto3" json:"last_write_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ShardRowCount) Reset() {
+	*x = ShardRowCount{}
+	mi := &file_genpin_v1_index_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardRowCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardRowCount) ProtoMessage() {}
+
+func (x *ShardRowCount) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_index_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardRowCount.ProtoReflect.Descriptor instead.
+func (*ShardRowCount) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ShardRowCount) GetKind() IndexKind {
+	if x != nil {
+		return x.Kind
+	}
+	return IndexKind_INDEX_KIND_UNSPECIFIED
+}
+
+func (x *ShardRowCount) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ShardRowCount) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ShardRowCount) GetSplitCount() uint32 {
+	if x != nil {
+		return x.SplitCount
+	}
+	return 0
+}
+
+func (x *ShardRowCount) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *ShardRowCount) GetLastWriteGeneration() uint64 {
+	if x != nil {
+		return x.LastWriteGeneration
+	}
+	return 0
+}
+
 // IndexStatus describes an index that the schema asks for.
 type IndexStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -849,7 +1025,7 @@ type IndexStatus struct {
 
 func (x *IndexStatus) Reset() {
 	*x = IndexStatus{}
-	mi := &file_genpin_v1_index_proto_msgTypes[10]
+	mi := &file_genpin_v1_index_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -861,7 +1037,7 @@ func (x *IndexStatus) String() string {
 func (*IndexStatus) ProtoMessage() {}
 
 func (x *IndexStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_index_proto_msgTypes[10]
+	mi := &file_genpin_v1_index_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -874,7 +1050,7 @@ func (x *IndexStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexStatus.ProtoReflect.Descriptor instead.
 func (*IndexStatus) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_index_proto_rawDescGZIP(), []int{10}
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexStatus) GetEntry() *IndexEntry {
@@ -935,7 +1111,7 @@ type SampleRowsRequest struct {
 
 func (x *SampleRowsRequest) Reset() {
 	*x = SampleRowsRequest{}
-	mi := &file_genpin_v1_index_proto_msgTypes[11]
+	mi := &file_genpin_v1_index_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +1123,7 @@ func (x *SampleRowsRequest) String() string {
 func (*SampleRowsRequest) ProtoMessage() {}
 
 func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_index_proto_msgTypes[11]
+	mi := &file_genpin_v1_index_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +1136,7 @@ func (x *SampleRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsRequest.ProtoReflect.Descriptor instead.
 func (*SampleRowsRequest) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_index_proto_rawDescGZIP(), []int{11}
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SampleRowsRequest) GetKind() IndexKind {
@@ -1014,7 +1190,7 @@ type SampleRowsResponse struct {
 
 func (x *SampleRowsResponse) Reset() {
 	*x = SampleRowsResponse{}
-	mi := &file_genpin_v1_index_proto_msgTypes[12]
+	mi := &file_genpin_v1_index_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1202,7 @@ func (x *SampleRowsResponse) String() string {
 func (*SampleRowsResponse) ProtoMessage() {}
 
 func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_index_proto_msgTypes[12]
+	mi := &file_genpin_v1_index_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1215,7 @@ func (x *SampleRowsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampleRowsResponse.ProtoReflect.Descriptor instead.
 func (*SampleRowsResponse) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_index_proto_rawDescGZIP(), []int{12}
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SampleRowsResponse) GetRows() []*SampledRow {
@@ -1060,7 +1236,7 @@ type SampledRow struct {
 
 func (x *SampledRow) Reset() {
 	*x = SampledRow{}
-	mi := &file_genpin_v1_index_proto_msgTypes[13]
+	mi := &file_genpin_v1_index_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1248,7 @@ func (x *SampledRow) String() string {
 func (*SampledRow) ProtoMessage() {}
 
 func (x *SampledRow) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_index_proto_msgTypes[13]
+	mi := &file_genpin_v1_index_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1261,7 @@ func (x *SampledRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SampledRow.ProtoReflect.Descriptor instead.
 func (*SampledRow) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_index_proto_rawDescGZIP(), []int{13}
+	return file_genpin_v1_index_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SampledRow) GetId() []byte {
@@ -1143,7 +1319,7 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
 	"chunkCount\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12-\n" +
-	"\x12trained_generation\x18\x04 \x01(\x04R\x11trainedGeneration\"\xeb\x02\n" +
+	"\x12trained_generation\x18\x04 \x01(\x04R\x11trainedGeneration\"\xa8\x03\n" +
 	"\vCalibration\x12#\n" +
 	"\rtarget_recall\x18\x01 \x01(\x01R\ftargetRecall\x12\x16\n" +
 	"\x06effort\x18\x02 \x01(\rR\x06effort\x12'\n" +
@@ -1155,7 +1331,16 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12@\n" +
-	"\fmeasurements\x18\x06 \x03(\v2\x1c.genpin.v1.RecallMeasurementR\fmeasurements\"\xcc\x01\n" +
+	"\fmeasurements\x18\x06 \x03(\v2\x1c.genpin.v1.RecallMeasurementR\fmeasurements\x12;\n" +
+	"\rclass_efforts\x18\n" +
+	" \x03(\v2\x16.genpin.v1.ClassEffortR\fclassEfforts\"\xa3\x01\n" +
+	"\vClassEffort\x126\n" +
+	"\vquery_class\x18\x01 \x01(\x0e2\x15.genpin.v1.QueryClassR\n" +
+	"queryClass\x12\x16\n" +
+	"\x06effort\x18\x02 \x01(\rR\x06effort\x12\x1f\n" +
+	"\vquery_count\x18\x03 \x01(\rR\n" +
+	"queryCount\x12#\n" +
+	"\rstored_effort\x18\x04 \x01(\rR\fstoredEffort\"\xcc\x01\n" +
 	"\x11RecallMeasurement\x126\n" +
 	"\vquery_class\x18\x01 \x01(\x0e2\x15.genpin.v1.QueryClassR\n" +
 	"queryClass\x12\x1f\n" +
@@ -1166,12 +1351,22 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"recall_p05\x18\x04 \x01(\x01R\trecallP05\x12'\n" +
 	"\x0fprevious_recall\x18\x05 \x01(\x01R\x0epreviousRecall\"U\n" +
 	"\x14GetIndexStateRequest\x12=\n" +
-	"\x0ftake_queries_of\x18\x01 \x01(\v2\x15.genpin.v1.IndexEntryR\rtakeQueriesOf\"\xda\x01\n" +
+	"\x0ftake_queries_of\x18\x01 \x01(\v2\x15.genpin.v1.IndexEntryR\rtakeQueriesOf\"\x93\x02\n" +
 	"\x0eIndexHostState\x120\n" +
 	"\x14built_definition_ids\x18\x01 \x03(\x06R\x12builtDefinitionIds\x12?\n" +
 	"\x0fsampled_queries\x18\x02 \x03(\v2\x16.genpin.v1.SearchQueryR\x0esampledQueries\x120\n" +
 	"\aindexes\x18\x03 \x03(\v2\x16.genpin.v1.IndexStatusR\aindexes\x12#\n" +
-	"\ris_controller\x18\x04 \x01(\bR\fisController\"\x8a\x02\n" +
+	"\ris_controller\x18\x04 \x01(\bR\fisController\x127\n" +
+	"\n" +
+	"row_counts\x18\x05 \x03(\v2\x18.genpin.v1.ShardRowCountR\trowCounts\"\xd5\x01\n" +
+	"\rShardRowCount\x12(\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x14.genpin.v1.IndexKindR\x04kind\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x14\n" +
+	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x1f\n" +
+	"\vsplit_count\x18\x04 \x01(\rR\n" +
+	"splitCount\x12\x1b\n" +
+	"\trow_count\x18\x05 \x01(\x04R\browCount\x122\n" +
+	"\x15last_write_generation\x18\x06 \x01(\x04R\x13lastWriteGeneration\"\x8a\x02\n" +
 	"\vIndexStatus\x12+\n" +
 	"\x05entry\x18\x01 \x01(\v2\x15.genpin.v1.IndexEntryR\x05entry\x12#\n" +
 	"\rtarget_recall\x18\x02 \x01(\x01R\ftargetRecall\x12%\n" +
@@ -1228,7 +1423,7 @@ func file_genpin_v1_index_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_index_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_genpin_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_genpin_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_genpin_v1_index_proto_goTypes = []any{
 	(IndexKind)(0),                  // 0: genpin.v1.IndexKind
 	(QueryClass)(0),                 // 1: genpin.v1.QueryClass
@@ -1239,15 +1434,17 @@ var file_genpin_v1_index_proto_goTypes = []any{
 	(*IndexEntry)(nil),              // 6: genpin.v1.IndexEntry
 	(*DefinitionReference)(nil),     // 7: genpin.v1.DefinitionReference
 	(*Calibration)(nil),             // 8: genpin.v1.Calibration
-	(*RecallMeasurement)(nil),       // 9: genpin.v1.RecallMeasurement
-	(*GetIndexStateRequest)(nil),    // 10: genpin.v1.GetIndexStateRequest
-	(*IndexHostState)(nil),          // 11: genpin.v1.IndexHostState
-	(*IndexStatus)(nil),             // 12: genpin.v1.IndexStatus
-	(*SampleRowsRequest)(nil),       // 13: genpin.v1.SampleRowsRequest
-	(*SampleRowsResponse)(nil),      // 14: genpin.v1.SampleRowsResponse
-	(*SampledRow)(nil),              // 15: genpin.v1.SampledRow
-	(*SearchQuery)(nil),             // 16: genpin.v1.SearchQuery
-	(*StoredDocument)(nil),          // 17: genpin.v1.StoredDocument
+	(*ClassEffort)(nil),             // 9: genpin.v1.ClassEffort
+	(*RecallMeasurement)(nil),       // 10: genpin.v1.RecallMeasurement
+	(*GetIndexStateRequest)(nil),    // 11: genpin.v1.GetIndexStateRequest
+	(*IndexHostState)(nil),          // 12: genpin.v1.IndexHostState
+	(*ShardRowCount)(nil),           // 13: genpin.v1.ShardRowCount
+	(*IndexStatus)(nil),             // 14: genpin.v1.IndexStatus
+	(*SampleRowsRequest)(nil),       // 15: genpin.v1.SampleRowsRequest
+	(*SampleRowsResponse)(nil),      // 16: genpin.v1.SampleRowsResponse
+	(*SampledRow)(nil),              // 17: genpin.v1.SampledRow
+	(*SearchQuery)(nil),             // 18: genpin.v1.SearchQuery
+	(*StoredDocument)(nil),          // 19: genpin.v1.StoredDocument
 }
 var file_genpin_v1_index_proto_depIdxs = []int32{
 	5,  // 0: genpin.v1.AppendIndexRowsRequest.manifest:type_name -> genpin.v1.IndexManifest
@@ -1258,26 +1455,30 @@ var file_genpin_v1_index_proto_depIdxs = []int32{
 	7,  // 5: genpin.v1.IndexEntry.active:type_name -> genpin.v1.DefinitionReference
 	7,  // 6: genpin.v1.IndexEntry.staged:type_name -> genpin.v1.DefinitionReference
 	8,  // 7: genpin.v1.IndexEntry.calibration:type_name -> genpin.v1.Calibration
-	9,  // 8: genpin.v1.Calibration.measurements:type_name -> genpin.v1.RecallMeasurement
-	1,  // 9: genpin.v1.RecallMeasurement.query_class:type_name -> genpin.v1.QueryClass
-	6,  // 10: genpin.v1.GetIndexStateRequest.take_queries_of:type_name -> genpin.v1.IndexEntry
-	16, // 11: genpin.v1.IndexHostState.sampled_queries:type_name -> genpin.v1.SearchQuery
-	12, // 12: genpin.v1.IndexHostState.indexes:type_name -> genpin.v1.IndexStatus
-	6,  // 13: genpin.v1.IndexStatus.entry:type_name -> genpin.v1.IndexEntry
-	0,  // 14: genpin.v1.SampleRowsRequest.kind:type_name -> genpin.v1.IndexKind
-	15, // 15: genpin.v1.SampleRowsResponse.rows:type_name -> genpin.v1.SampledRow
-	17, // 16: genpin.v1.SampledRow.document:type_name -> genpin.v1.StoredDocument
-	2,  // 17: genpin.v1.IndexLogService.AppendIndexRows:input_type -> genpin.v1.AppendIndexRowsRequest
-	10, // 18: genpin.v1.IndexService.GetIndexState:input_type -> genpin.v1.GetIndexStateRequest
-	13, // 19: genpin.v1.IndexService.SampleRows:input_type -> genpin.v1.SampleRowsRequest
-	3,  // 20: genpin.v1.IndexLogService.AppendIndexRows:output_type -> genpin.v1.AppendIndexRowsResponse
-	11, // 21: genpin.v1.IndexService.GetIndexState:output_type -> genpin.v1.IndexHostState
-	14, // 22: genpin.v1.IndexService.SampleRows:output_type -> genpin.v1.SampleRowsResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	10, // 8: genpin.v1.Calibration.measurements:type_name -> genpin.v1.RecallMeasurement
+	9,  // 9: genpin.v1.Calibration.class_efforts:type_name -> genpin.v1.ClassEffort
+	1,  // 10: genpin.v1.ClassEffort.query_class:type_name -> genpin.v1.QueryClass
+	1,  // 11: genpin.v1.RecallMeasurement.query_class:type_name -> genpin.v1.QueryClass
+	6,  // 12: genpin.v1.GetIndexStateRequest.take_queries_of:type_name -> genpin.v1.IndexEntry
+	18, // 13: genpin.v1.IndexHostState.sampled_queries:type_name -> genpin.v1.SearchQuery
+	14, // 14: genpin.v1.IndexHostState.indexes:type_name -> genpin.v1.IndexStatus
+	13, // 15: genpin.v1.IndexHostState.row_counts:type_name -> genpin.v1.ShardRowCount
+	0,  // 16: genpin.v1.ShardRowCount.kind:type_name -> genpin.v1.IndexKind
+	6,  // 17: genpin.v1.IndexStatus.entry:type_name -> genpin.v1.IndexEntry
+	0,  // 18: genpin.v1.SampleRowsRequest.kind:type_name -> genpin.v1.IndexKind
+	17, // 19: genpin.v1.SampleRowsResponse.rows:type_name -> genpin.v1.SampledRow
+	19, // 20: genpin.v1.SampledRow.document:type_name -> genpin.v1.StoredDocument
+	2,  // 21: genpin.v1.IndexLogService.AppendIndexRows:input_type -> genpin.v1.AppendIndexRowsRequest
+	11, // 22: genpin.v1.IndexService.GetIndexState:input_type -> genpin.v1.GetIndexStateRequest
+	15, // 23: genpin.v1.IndexService.SampleRows:input_type -> genpin.v1.SampleRowsRequest
+	3,  // 24: genpin.v1.IndexLogService.AppendIndexRows:output_type -> genpin.v1.AppendIndexRowsResponse
+	12, // 25: genpin.v1.IndexService.GetIndexState:output_type -> genpin.v1.IndexHostState
+	16, // 26: genpin.v1.IndexService.SampleRows:output_type -> genpin.v1.SampleRowsResponse
+	24, // [24:27] is the sub-list for method output_type
+	21, // [21:24] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_index_proto_init() }
@@ -1292,7 +1493,7 @@ func file_genpin_v1_index_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_index_proto_rawDesc), len(file_genpin_v1_index_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -3,6 +3,8 @@ package document
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -14,31 +16,43 @@ import (
 	"github.com/bilmora/genpin/internal/vector"
 )
 
-// maxSampledQueryBytes bounds the memory of a queryReservoir. It leaves out searches with thousands of filter values.
-const maxSampledQueryBytes = 24 << 10
-
-// queryReservoir is a uniform sample of the searches since the last takeQueries.
+// queryReservoir is a uniform sample of the searches since the last takeQueries, whatever their sizes. Each search
+// draws a random priority, and the sample has those of the highest priorities that fit its limits.
 type queryReservoir struct {
-	offeredCount atomic.Uint64
+	// droppedPriority is the highest priority of a search that has not fitted.
+	droppedPriority atomic.Uint64
 
 	mutex sync.Mutex
-	// queries are encoded.
-	queries [][]byte
+	// queries is ordered by descending priority, and has byteCount encoded bytes.
+	queries   []prioritizedQuery
+	byteCount int
+}
+
+type prioritizedQuery struct {
+	priority uint64
+	encoded  []byte
 }
 
 // offerQuery retains no memory of request. Most calls of a busy host take no lock.
 func (r *queryReservoir) offerQuery(request *genpinv1.SearchQuery) {
-	index := rand.Uint64N(r.offeredCount.Add(1))
-	if index >= definition.QuerySampleSize || request.SizeVT() > maxSampledQueryBytes {
+	priority := rand.Uint64()
+	if priority <= r.droppedPriority.Load() || definition.CountFilterBytes(request) > definition.MaxSampledFilterBytes {
 		return
 	}
 	encoded, _ := request.MarshalVT() // It cannot fail for this message.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if len(r.queries) < definition.QuerySampleSize {
-		r.queries = append(r.queries, encoded)
-	} else {
-		r.queries[index] = encoded
+	if priority <= r.droppedPriority.Load() {
+		return
+	}
+	index := sort.Search(len(r.queries), func(index int) bool { return r.queries[index].priority < priority })
+	r.queries = slices.Insert(r.queries, index, prioritizedQuery{priority, encoded})
+	r.byteCount += len(encoded)
+	for len(r.queries) > definition.QuerySampleSize || r.byteCount > definition.MaxSampleBytes {
+		last := len(r.queries) - 1
+		r.droppedPriority.Store(r.queries[last].priority)
+		r.byteCount -= len(r.queries[last].encoded)
+		r.queries = slices.Delete(r.queries, last, last+1)
 	}
 }
 
@@ -53,10 +67,11 @@ func (r *queryReservoir) takeQueries(queries []*genpinv1.SearchQuery) []*genpinv
 	r.mutex.Lock()
 	sample := r.queries
 	r.queries = nil
-	r.offeredCount.Store(0)
+	r.byteCount = 0
+	r.droppedPriority.Store(0)
 	r.mutex.Unlock()
-	for _, encoded := range sample {
-		if query := new(genpinv1.SearchQuery); proto.Unmarshal(encoded, query) == nil {
+	for _, sampled := range sample {
+		if query := new(genpinv1.SearchQuery); proto.Unmarshal(sampled.encoded, query) == nil {
 			queries = append(queries, query)
 		}
 	}
@@ -111,7 +126,7 @@ func (s *Store) CountRows(key definition.Key) int {
 	return 0
 }
 
-// GetLastWriteGeneration returns the last generation that has changed a document or a vector since the store was loaded.
+// GetLastWriteGeneration returns a generation after which none has changed a shared document or one of its vectors.
 func (s *Store) GetLastWriteGeneration() uint64 { return s.lastWriteGeneration.Load() }
 
 // SampleRows passes a uniform sample of the newest rows to visit, which may keep them. With request.OnlyLabels it

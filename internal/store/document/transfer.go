@@ -132,6 +132,9 @@ func (s *Store) Import(chunk []byte) error {
 		if isSharedDocument(version.Key, version.Subkey) {
 			s.lastDocumentGeneration = max(s.lastDocumentGeneration, version.Generation)
 		}
+		if !storewire.IsIndexKey(version.Key) && !storewire.IsOwnerKey(version.Key) {
+			s.noteImportedWrite(version.Generation)
+		}
 		switch {
 		case version.Delete:
 		case storewire.IsIndexKey(version.Key):
@@ -148,6 +151,10 @@ func (s *Store) Import(chunk []byte) error {
 		return err
 	}
 	return s.Engine.Import(state.innerChunk)
+}
+
+func (s *Store) noteImportedWrite(generation uint64) {
+	s.lastWriteGeneration.Store(max(s.lastWriteGeneration.Load(), generation))
 }
 
 // importSharedDocument indexes and counts put, and replaces its value by the inner one.
@@ -204,6 +211,8 @@ func (s *Store) FinishImport(floor, backfillBegin uint64) error {
 	if err != nil {
 		return err
 	}
+	// A delete at or below the floor has left no version.
+	s.noteImportedWrite(floor)
 	s.raiseFloor(floor)
 	for _, version := range slices.Backward(manifests) {
 		s.addManifestVersion(version)

@@ -48,14 +48,17 @@ type indexMemory struct {
 }
 
 type timedStep struct {
-	endTime  time.Time
-	duration time.Duration
+	endTime   time.Time
+	durations definition.RecentDurations
 }
 
-func endTimedStep(startTime time.Time) timedStep { return timedStep{time.Now(), time.Since(startTime)} }
+func (s *timedStep) recordEnd(duration time.Duration) {
+	s.endTime = time.Now()
+	s.durations.AddDuration(duration)
+}
 
-func (s timedStep) describe() definition.PastStep {
-	return definition.PastStep{Age: time.Since(s.endTime), Duration: s.duration}
+func (s *timedStep) describe() definition.PastStep {
+	return definition.PastStep{Age: time.Since(s.endTime), Duration: s.durations.EstimateWork()}
 }
 
 // stepInput is what one step is carried out on.
@@ -165,16 +168,11 @@ func (c *controller) observe(requirements []definition.Requirement, manifest *ge
 			Requirement: requirement, LastCalibration: memory.lastCalibration.describe(), LastTraining: memory.lastTraining.describe(),
 			MaxAge: erasure.Timing{Deadline: c.node.Config.GetErasureDeadline()}.GetMaxDefinitionAge(),
 		}
-		for _, shard := range shards {
-			index.RowCount += uint64(shard.Store.CountRows(requirement.Key))
-			index.LastWriteGeneration = max(index.LastWriteGeneration, shard.Store.GetLastWriteGeneration())
-		}
+		t.countRows(&index, listRowCounts(shards, requirement.Key))
 		calibration := definition.FindEntry(manifest, requirement.Key).GetCalibration()
 		if requirement.TargetRecall != 0 && calibration != nil && index.LastWriteGeneration > calibration.Generation {
 			index.UncalibratedRowShare = estimateNewRowShare(shards[0], requirement.Key, calibration.Generation)
 		}
-		// Keys are hashed, so the shards of this host stand for all.
-		index.RowCount = index.RowCount * uint64(t.shardCount) / max(t.countShards(shards), 1)
 		for _, host := range t.hosts {
 			for _, status := range host.state.GetIndexes() {
 				if definition.GetKey(status.Entry) == requirement.Key {
@@ -208,11 +206,11 @@ func (c *controller) runAction(ctx context.Context, action definition.Action, in
 		if err != nil {
 			return fmt.Errorf("train: %w", err)
 		}
-		c.getMemory(input.key).lastTraining = endTimedStep(startTime)
+		c.getMemory(input.key).lastTraining.recordEnd(time.Since(startTime))
 		logger.Info("trained an index definition", "rows", input.index.RowCount, "bytes", len(encoded), "elapsed", time.Since(startTime))
 		return c.stageDefinition(ctx, input, encoded)
 	case definition.ActionCalibrateStaged:
-		calibration, err := c.calibrate(ctx, input, entry.Staged, nil, definition.QuerySampleSize)
+		calibration, err := c.calibrate(ctx, input, entry.Staged, definition.InheritEfforts(entry.Calibration), definition.QuerySampleSize)
 		memory := c.getMemory(input.key)
 		memory.stagedCalibration = calibration
 		memory.calibratedID = entry.Staged.Id

@@ -112,10 +112,25 @@ func (x *Indexer) listStatuses() (statuses []*genpinv1.IndexStatus) {
 	return statuses
 }
 
+func listRowCounts(shards []Shard, key definition.Key) (counts []*genpinv1.ShardRowCount) {
+	for _, shard := range shards {
+		counts = append(counts, &genpinv1.ShardRowCount{
+			Kind: key.Kind, Name: key.Name, Shard: shard.ID.Index, SplitCount: shard.ID.SplitCount,
+			RowCount: uint64(shard.Store.CountRows(key)), LastWriteGeneration: shard.Store.GetLastWriteGeneration(),
+		})
+	}
+	return counts
+}
+
 // GetIndexState implements IndexService.
 func (x *Indexer) GetIndexState(_ context.Context, request *genpinv1.GetIndexStateRequest) (*genpinv1.IndexHostState, error) {
 	state := &genpinv1.IndexHostState{
 		BuiltDefinitionIds: x.index.ListBuiltDefinitions(), Indexes: x.listStatuses(), IsController: x.getProgress() != nil,
+	}
+	if shards := x.listShards(); len(shards) > 0 {
+		for _, requirement := range definition.ListRequirements(shards[0].State.Control.GetSchema()) {
+			state.RowCounts = append(state.RowCounts, listRowCounts(shards, requirement.Key)...)
+		}
 	}
 	if request.TakeQueriesOf != nil {
 		state.SampledQueries = x.index.TakeSampledQueries(request.TakeQueriesOf.Name)

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/grpc"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/definition"
 	"github.com/bilmora/genpin/internal/node"
 )
 
@@ -107,13 +109,35 @@ func (t *topology) callHosts(ctx context.Context, timeout time.Duration, call fu
 	calls.Wait()
 }
 
-// countShards returns how many of the store's shards are in shards, of which some may be undivided.
-func (t *topology) countShards(shards []Shard) (shardCount uint64) {
-	for _, shard := range shards {
-		first, end := shard.ID.GetRange(t.splitCount)
-		shardCount += uint64(end - first)
+// countRows sets the row count and the last write of index. ownCounts are those of this host, which may not be in sync.
+func (t *topology) countRows(index *definition.IndexObservation, ownCounts []*genpinv1.ShardRowCount) {
+	isCounted := make([]bool, t.shardCount)
+	var countedShardCount, rowCount uint64
+	addCounts := func(counts []*genpinv1.ShardRowCount, isUsable func(shard uint32) bool) {
+		for _, count := range counts {
+			if (definition.Key{Kind: count.Kind, Name: count.Name}) != index.Key || count.SplitCount > t.splitCount {
+				continue
+			}
+			// An undivided shard stands for all its parts.
+			first, end := cluster.GetShardID(count).GetRange(t.splitCount)
+			if !isUsable(first) || slices.Contains(isCounted[first:end], true) {
+				continue
+			}
+			for shard := first; shard < end; shard++ {
+				isCounted[shard] = true
+			}
+			countedShardCount += uint64(end - first)
+			rowCount += count.RowCount
+			index.LastWriteGeneration = max(index.LastWriteGeneration, count.LastWriteGeneration)
+		}
 	}
-	return shardCount
+	addCounts(ownCounts, func(uint32) bool { return true })
+	for _, host := range t.hosts {
+		addCounts(host.state.GetRowCounts(), func(shard uint32) bool { return slices.Contains(host.shards, shard) })
+	}
+	// Keys are hashed, so the shards that have reported stand for all.
+	index.RowCount = rowCount * uint64(t.shardCount) / max(countedShardCount, 1)
+	index.IsRowCountEstimated = countedShardCount < uint64(t.shardCount)
 }
 
 // isBuilt reports whether every shard has an in-sync replica, and each of those has built the definition.

@@ -61,7 +61,7 @@ func estimateNewRowShare(shard Shard, key definition.Key, generation uint64) flo
 }
 
 // calibrate measures the recall of a definition of the manifest, with at most queryCount queries of each class.
-// previous is its last calibration, or nil.
+// previous is as in definition.Calibrate.
 func (c *controller) calibrate(
 	ctx context.Context, input stepInput, reference *genpinv1.DefinitionReference, previous *genpinv1.Calibration,
 	queryCount int,
@@ -101,11 +101,11 @@ func (c *controller) calibrate(
 		return nil, err
 	}
 	curves := map[genpinv1.QueryClass][]definition.Curve{}
-	var filterGroups [][]definition.Curve
+	var filterGroups []definition.FilterGroup
 	for index, class := range classes {
 		curves[class] = append(curves[class], curvesByGroup[index]...)
 		if definition.IsFiltered(class) {
-			filterGroups = append(filterGroups, curvesByGroup[index])
+			filterGroups = append(filterGroups, definition.FilterGroup{Class: class, Curves: curvesByGroup[index]})
 		}
 	}
 	chooseEfforts := definition.Calibrate
@@ -116,9 +116,8 @@ func (c *controller) calibrate(
 	calibration.Generation = input.topology.publishedGeneration
 	calibration.RowCount = input.index.RowCount
 	calibration.NewRowShare = newRowShare
-	memory.lastCalibration = endTimedStep(startTime)
 	// The pause before the next calibration follows the CPU time.
-	memory.lastCalibration.duration *= time.Duration(countConcurrentBatches())
+	memory.lastCalibration.recordEnd(time.Since(startTime) * time.Duration(countConcurrentBatches()))
 	c.node.Logger.Info("calibrated an index", "name", input.key.Name, "calibration", calibration.String(), "elapsed", time.Since(startTime))
 	return calibration, nil
 }
@@ -177,10 +176,24 @@ func (m *indexMemory) addSampledQueries(ctx context.Context, input stepInput) er
 			set.Name = ""
 			set.WalkProperty = ""
 		}
-		retained := m.queries[class]
-		m.queries[class] = append(retained[max(len(retained)+1-definition.QuerySampleSize, 0):], sampled)
+		m.queries[class] = append(m.queries[class], sampled)
+	}
+	for class, sample := range m.queries {
+		m.queries[class] = selectNewestQueries(sample)
 	}
 	return nil
+}
+
+// selectNewestQueries returns a copy of the longest suffix of queries that is within the limits of a sample.
+func selectNewestQueries(queries []definition.SampledQuery) []definition.SampledQuery {
+	queries = queries[max(len(queries)-definition.QuerySampleSize, 0):]
+	byteCount := 0
+	for index, query := range slices.Backward(queries) {
+		if byteCount += query.SizeVT(); byteCount > definition.MaxSampleBytes {
+			return slices.Clone(queries[index+1:])
+		}
+	}
+	return slices.Clone(queries)
 }
 
 // estimateSelectivity returns the share of documents that the filters and the predicate of query match.
