@@ -16,7 +16,11 @@ import (
 func (c *Client) CreateSnapshot(ctx context.Context, name, leaseToken string, ttl time.Duration) (*genpinv1.NamedSnapshot, error) {
 	if leaseToken == "" {
 		// Any read gives a lease.
-		response, err := c.GetContext(ctx, &genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "genpin.snapshot"}})
+		request := &genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "genpin.snapshot"}}
+		if c.options.MaxStaleness != 0 {
+			request.MaxStaleness = durationpb.New(0) // It asks for the newest generation.
+		}
+		response, err := c.GetContext(ctx, request)
 		if err != nil {
 			return nil, err
 		}

@@ -11,6 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/sourcelag"
 )
 
 // invalidValueLogInterval spaces the warnings about invalid values.
@@ -61,13 +62,28 @@ func (s *Sink) OpenWriter(ctx context.Context) (*Writer, error) {
 		return s.writer, nil
 	}
 	opened, err := openWriter(ctx, s.Client, s.Logger, s.Mapping.Name,
-		client.MaxSourceLag(s.Mapping.MaxSourceLag), client.DeclareWriteSet(s.Mapping.GetWriteSet()))
+		client.MaxSourceLag(s.Mapping.MaxSourceLag), client.DeclareWriteSet(s.Mapping.GetWriteSet()),
+		func(request *genpinv1.OpenStreamRequest) { request.MappingDigest = s.Mapping.ComputeDigest() })
 	if err != nil {
 		return nil, fmt.Errorf("open stream %q: %w", s.Mapping.Name, err)
 	}
 	s.writer = opened
 	close(s.writerOpened)
 	return opened, nil
+}
+
+// ReleaseUnmappedData lets the next marker remove from the write set what the mapping no longer has, although this epoch
+// has deleted items there. The writer must have no unfinished transaction.
+func (s *Sink) ReleaseUnmappedData(ctx context.Context) error {
+	s.writer.producerMutex.Lock()
+	defer s.writer.producerMutex.Unlock()
+	if sourcelag.Includes(sourcelag.NormalizeWriteSet(s.Mapping.GetWriteSet()), s.writer.producer.GetResumeState().WriteSet) {
+		return nil
+	}
+	if err := s.writer.Flush(ctx); err != nil {
+		return err
+	}
+	return s.writer.replaceProducer(ctx)
 }
 
 // FetchCheckpoint returns the stream's saved checkpoint without fencing its producer, or nil if there is no stream.

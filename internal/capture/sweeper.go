@@ -41,6 +41,8 @@ type Replacement struct {
 	CopiedKeySpaces []mapping.KeySpace
 	// SavedDigest identifies the items in RemovedKeySpaces that the stream has saved.
 	SavedDigest mapping.KeyDigest
+	// CheckItem, unless it is nil, can refuse a stored item that the copy replaces. isOwned is set for one in RemovedKeySpaces.
+	CheckItem func(key mapping.Key, isOwned bool) error
 }
 
 const listingStatus = "listing the cluster's items"
@@ -78,13 +80,17 @@ func NewSweeper(ctx context.Context, cluster *client.Client, replacement Replace
 		}
 	}
 	err = leftovers.listItems(ctx, func(key mapping.Key, valueHash uint64) error {
-		if replaced.Contains(key) {
-			leftovers.stored.add(key.GetStoredKey(), valueHash)
-			var item [8]byte
-			binary.LittleEndian.PutUint64(item[:], uint64(key.GetDigest())^valueHash)
-			leftovers.storedDigest += xxhash.Sum64(item[:])
+		if !replaced.Contains(key) {
+			return nil
 		}
-		return nil
+		leftovers.stored.add(key.GetStoredKey(), valueHash)
+		var item [8]byte
+		binary.LittleEndian.PutUint64(item[:], uint64(key.GetDigest())^valueHash)
+		leftovers.storedDigest += xxhash.Sum64(item[:])
+		if replacement.CheckItem == nil {
+			return nil
+		}
+		return replacement.CheckItem(key, owned.Contains(key))
 	})
 	leftovers.stored.sort()
 	return leftovers, err

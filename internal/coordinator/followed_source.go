@@ -23,6 +23,9 @@ type followedSource struct {
 	// progress is that of head, the latest head that was read.
 	progress *genpinv1.SourceProgress
 	head     uint64
+	// writeSet is that of progress, and until narrowingHead is published also the data that earlier heads had.
+	writeSet      *genpinv1.WriteSet
+	narrowingHead uint64
 	// endHead is the first head that was read without the stream, or 0. The stream counts for the generations below it.
 	endHead uint64
 	// hasBeenUnreported is set once a head has had the stream without a marker.
@@ -67,6 +70,12 @@ func (s *followedSource) recordHead(progress *genpinv1.SourceProgress, read head
 	if progress.Marker != s.progress.GetMarker() {
 		s.markerHead = read.head
 	}
+	if s.progress == nil {
+		s.writeSet = progress.WriteSet
+	} else if !sourcelag.Includes(progress.WriteSet, s.progress.WriteSet) {
+		s.narrowingHead = read.head
+	}
+	s.writeSet = sourcelag.Union(s.writeSet, progress.WriteSet)
 	s.progress = progress
 	s.hasBeenUnreported = s.hasBeenUnreported || s.isUnreported()
 	s.advanceHead(read)
@@ -143,18 +152,22 @@ func (s *followedSource) findJudgedGeneration(limit uint64, now time.Duration) u
 	return limit
 }
 
-// advance discards what concerns only generations below published.
-func (s *followedSource) advance(published uint64) {
+// advance discards what concerns only generations below published. It reports whether the write set has changed.
+func (s *followedSource) advance(published uint64) (hasNarrowed bool) {
+	if hasNarrowed = s.narrowingHead != 0 && published >= s.narrowingHead; hasNarrowed {
+		s.writeSet, s.narrowingHead = s.progress.WriteSet, 0
+	}
 	s.freshness.advance(published)
 	for len(s.laggingRanges) > 0 && s.laggingRanges[0].last < published {
 		s.laggingRanges = s.laggingRanges[1:]
 	}
+	return hasNarrowed
 }
 
 // describeState returns the state of the stream, with lag if isLagKnown.
 func (s *followedSource) describeState(lag time.Duration, isLagKnown bool) *genpinv1.SourceState {
 	state := &genpinv1.SourceState{
-		Stream: s.progress.Stream, Status: s.progress.Status, WriteSet: s.progress.WriteSet,
+		Stream: s.progress.Stream, Status: s.progress.Status, WriteSet: s.writeSet, MarkerEpoch: s.progress.MarkerEpoch,
 		MaxSourceLag: durationpb.New(sourcelag.GetMaxLag(s.progress.MaxSourceLag)),
 	}
 	if isLagKnown {

@@ -29,6 +29,7 @@ func (s *memberService) GetLastPublication(context.Context, *coordinatorpb.GetLa
 		Routes:      s.lastRoutes.Load(),
 	}
 	update.Publication.LaggingSources = []byte(committed.sources.lagging)
+	update.Publication.WideningGeneration = s.coordinator.getWideningGeneration(committed.published)
 	if l := s.coordinator.leadership.Load(); l != nil {
 		update.Routes = mergeRoutes(update.Routes, l.announcement.Load().routes)
 	}

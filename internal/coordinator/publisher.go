@@ -254,8 +254,9 @@ func (p *publisher) describePublication(now time.Duration) *genpinv1.Publication
 		HistoryId: p.historyID, PublishedGeneration: p.announced.published, Floor: p.announced.floor,
 		ProposedGeneration: p.proposal.published, IsClosed: p.announced.published == 0 && p.outbox.head != 0 && p.outbox.open == 0,
 		OldestSource: p.outbox.sources.oldest.GetStream(), IsSourceUnreported: p.outbox.sources.hasUnlistedDeclaration(&p.outbox.freshness),
-		FormatVersion:  p.outbox.formatVersion,
-		LaggingSources: []byte(p.announced.sources.lagging),
+		FormatVersion:      p.outbox.formatVersion,
+		LaggingSources:     []byte(p.announced.sources.lagging),
+		WideningGeneration: p.outbox.sources.getWideningGeneration(p.announced.published),
 	}
 	if p.isResuming() {
 		publication.PublishedGeneration, publication.ProposedGeneration, publication.Floor = 0, 0, 0

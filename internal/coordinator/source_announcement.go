@@ -110,3 +110,9 @@ func (c *coordinator) getHeadGeneration() uint64 {
 	defer c.mutex.Unlock()
 	return c.outbox.sources.getHead()
 }
+
+func (c *coordinator) getWideningGeneration(published uint64) uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.outbox.sources.getWideningGeneration(published)
+}

@@ -92,22 +92,32 @@ func (p *publisher) planSources(next record) record {
 		}
 	}
 	if isFinal {
-		// A stream that was deleted before this process started still counts for that generation.
-		for _, source := range committedLagging.GetSources() {
-			if _, isKnown := slices.BinarySearchFunc(tracker.sources, source.Stream, compareStream); !isKnown {
-				lagging = append(lagging, source)
-			}
-		}
+		lagging = keepVerdicts(lagging, committedLagging)
 	}
 	next.sources.lagging = string(sourcelag.NewList(lagging).GetEncoding())
 	return next
+}
+
+// keepVerdicts returns lagging with all data of committed, an earlier list of the same generation. That can have a stream that
+// was deleted before this process started, a write set that has narrowed since, or one that stands for several streams.
+func keepVerdicts(lagging []*genpinv1.SourceState, committed *sourcelag.List) []*genpinv1.SourceState {
+	for _, earlier := range committed.GetSources() {
+		index := slices.IndexFunc(lagging, func(state *genpinv1.SourceState) bool { return state.Stream == earlier.Stream })
+		if index < 0 {
+			lagging = append(lagging, earlier)
+			continue
+		}
+		lagging[index].MergedCount = earlier.MergedCount
+		lagging[index].WriteSet = sourcelag.Union(lagging[index].WriteSet, earlier.WriteSet)
+	}
+	return lagging
 }
 
 // findJudgedGeneration returns the newest generation up to limit whose write sets are known, and that no stream's
 // followedSource.findJudgedGeneration excludes. While the head is unreadable, only the write sets count.
 func (p *publisher) findJudgedGeneration(limit uint64) uint64 {
 	tracker := &p.outbox.sources
-	if tracker.hasLearnedWriteSet {
+	if tracker.hasBoundedWriteSet {
 		limit = min(limit, tracker.getHead())
 	}
 	if tracker.hasReadGap(p.outbox.now) {

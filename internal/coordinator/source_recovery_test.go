@@ -51,6 +51,9 @@ func TestReplicaThatStopsWithinARecoveryDelaysPublicationOnlyBriefly(t *testing.
 
 func TestLaggingSourceDoesNotStopPublicationWhileTheHeadIsUnreadable(t *testing.T) {
 	h := newLaggingSourceHarness(t)
+	// Only a stream that counts for all data can write nothing outside its write set.
+	h.crm.WriteSet = nil
+	h.runStep()
 	h.isHeadUnreadable = true
 	h.runFor(2 * maxReadGap)
 	require.Equal(t, h.head, h.announced.published)

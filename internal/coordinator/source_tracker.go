@@ -33,9 +33,11 @@ type sourceTracker struct {
 	// hasOnlyOldest is set if the head describes only the oldest stream, as before format version 4. The one element of
 	// sources then stands for all streams, whatever its name.
 	hasOnlyOldest bool
-	// hasLearnedWriteSet is set if some stream's write set has only what it has written so far. A generation above the
-	// latest head may then hold a write that no write set has yet, so it must not be published.
-	hasLearnedWriteSet bool
+	// hasBoundedWriteSet is set if some stream does not count for all data. A generation above the latest head may then
+	// hold a write that no write set has yet, so it must not be published.
+	hasBoundedWriteSet bool
+	// wideningHead is the latest head at which a write set had grown.
+	wideningHead uint64
 	// declarationCount increases whenever a stream appears that no earlier staleness has covered.
 	declarationCount uint64
 	// oldest is the state at the latest head of the stream with the lowest marker, or nil.
@@ -61,14 +63,15 @@ func (t *sourceTracker) recordHead(response *genpinv1.SyncHeadResponse, read hea
 	}
 	var sources []*followedSource
 	var oldest *followedSource
-	t.hasLearnedWriteSet = false
+	t.hasBoundedWriteSet = false
 	for _, progress := range progresses {
 		source := t.takeOverSource(progress)
+		if source.progress == nil || !sourcelag.Includes(source.writeSet, progress.WriteSet) {
+			t.wideningHead = read.head
+		}
 		source.recordHead(progress, read, t.reads)
 		sources = append(sources, source)
-		if progress.WriteSet != nil && !progress.IsWriteSetDeclared {
-			t.hasLearnedWriteSet = true
-		}
+		t.hasBoundedWriteSet = t.hasBoundedWriteSet || progress.WriteSet != nil
 		if oldest == nil || progress.Marker < oldest.progress.Marker {
 			oldest = source
 		}
@@ -123,13 +126,14 @@ func compareStream(source *followedSource, stream string) int {
 }
 
 // takeOverSource returns what is known of the stream of progress. A marker decreases only if the stream was deleted and
-// declared again, or if it stands for a stream that is new.
+// declared again, if it has discarded its marker, or if it stands for a stream that is new.
 func (t *sourceTracker) takeOverSource(progress *genpinv1.SourceProgress) *followedSource {
 	index, exists := slices.BinarySearchFunc(t.sources, progress.Stream, compareStream)
 	if t.hasOnlyOldest {
 		index, exists = 0, true
 	}
-	if !exists || t.sources[index].endHead != 0 || progress.Marker < t.sources[index].progress.Marker {
+	if !exists || t.sources[index].endHead != 0 || progress.Marker < t.sources[index].progress.Marker ||
+		progress.MarkerEpoch != t.sources[index].progress.MarkerEpoch {
 		t.declarationCount++
 		return &followedSource{}
 	}
@@ -145,7 +149,9 @@ func (t *sourceTracker) takeOverSource(progress *genpinv1.SourceProgress) *follo
 // advance discards what concerns only generations below published, which must not decrease between calls.
 func (t *sourceTracker) advance(published uint64) {
 	for _, source := range t.sources {
-		source.advance(published)
+		if source.advance(published) {
+			t.table = nil
+		}
 	}
 	count := len(t.sources)
 	t.sources = slices.DeleteFunc(t.sources, func(source *followedSource) bool { return source.isDeletedAt(published) })
@@ -157,6 +163,14 @@ func (t *sourceTracker) advance(published uint64) {
 
 // getHead returns the latest head that was recorded, or 0.
 func (t *sourceTracker) getHead() uint64 { return t.reads.getLatest().generation }
+
+// getWideningGeneration returns Publication.widening_generation for published.
+func (t *sourceTracker) getWideningGeneration(published uint64) uint64 {
+	if isKnown := t.getHead() >= published || len(t.reads) > 0 && !t.hasBoundedWriteSet; !isKnown {
+		return max(published, t.wideningHead)
+	}
+	return t.wideningHead
+}
 
 // getFreshTime returns a time at which the published generation held every acknowledged event, according to events,
 // and everything that every source had committed.
@@ -209,7 +223,7 @@ func (t *sourceTracker) describeAtHead(source *followedSource) *genpinv1.SourceS
 func (t *sourceTracker) listStates(lagging *sourcelag.List) (states []*genpinv1.SourceState) {
 	for _, source := range t.sources {
 		state := t.describeAtHead(source)
-		state.IsLagging = lagging.Contains(state.Stream)
+		state.IsLagging = lagging.Contains(state.Stream) || lagging.IsMerged() && source.exceedsMaxLag(t.reads.getLatest().time)
 		states = append(states, state)
 	}
 	return states

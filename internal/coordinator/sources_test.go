@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ type sourceHarness struct {
 	replicas []*replica
 	head     uint64
 	crm      *genpinv1.SourceProgress
+	// others are streams that report nothing.
+	others []*genpinv1.SourceProgress
 	// Each of these suspends one part of a step.
 	isSourceStopped, isIdle, isShardStalled, isHeadUnreadable bool
 }
@@ -56,6 +59,7 @@ func (h *sourceHarness) readHead() {
 	if h.crm != nil {
 		response.Sources = []*genpinv1.SourceProgress{proto.CloneOf(h.crm)}
 	}
+	response.Sources = append(response.Sources, h.others...)
 	h.outbox.recordHead(response, h.now, h.announced)
 	h.recordOwnHead()
 }
@@ -216,16 +220,50 @@ func TestDeclarationAppliesWhilePublicationIsStalled(t *testing.T) {
 	require.Nil(t, h.outbox.sources.getTable(&h.outbox.freshness).Sources[0].Lag)
 }
 
-func TestUndeclaredWriteSetKeepsPublicationAtTheKnownHead(t *testing.T) {
+// K1329: a stream can also write outside a declared set.
+func TestWriteSetKeepsPublicationAtTheKnownHead(t *testing.T) {
 	for _, isDeclared := range []bool{false, true} {
 		h := newSourceHarness()
 		h.crm.IsWriteSetDeclared = isDeclared
 		h.runStep()
 		h.isHeadUnreadable = true
 		h.runStep()
-		require.Equal(t, isDeclared, h.announced.published == h.head)
-		require.Equal(t, !isDeclared, h.needsHead())
+		require.Less(t, h.announced.published, h.head)
+		require.True(t, h.needsHead())
 	}
+}
+
+// K1326
+func TestWriteSetNarrowsOnlyOnceThatIsPublished(t *testing.T) {
+	h := newSourceHarness()
+	getWriteSet := func() string {
+		return sourcelag.FormatWriteSet(h.outbox.sources.getTable(&h.outbox.freshness).Sources[0].WriteSet)
+	}
+	h.isShardStalled = true
+	h.crm.WriteSet = &genpinv1.WriteSet{Documents: true}
+	h.runStep()
+	require.Equal(t, "nodes, documents", getWriteSet())
+	require.Equal(t, h.head, h.describePublication(h.now).WideningGeneration)
+	h.isShardStalled = false
+	h.runStep()
+	require.Equal(t, "documents", getWriteSet())
+}
+
+// K1331
+func TestVerdictOnAMergedListIsFinal(t *testing.T) {
+	h := newSourceHarness()
+	for index := range 700 {
+		h.others = append(h.others, &genpinv1.SourceProgress{
+			Stream: fmt.Sprint("stream-of-table-", index), Marker: h.head, WriteSet: &genpinv1.WriteSet{FeatureGroups: []string{fmt.Sprint("g", index)}},
+		})
+	}
+	h.runFor(2 * limits.DefaultMaxSourceLag)
+	h.isShardStalled = true
+	h.runFor(time.Second)
+	lagging := h.stateMachine.getState().sources.decodeLagging()
+	require.True(t, lagging.IsMerged())
+	require.NotNil(t, lagging.CheckRead(&sourcelag.ReadSet{Features: &genpinv1.FeatureQuery{Groups: []string{"g699"}}}, 1))
+	require.Nil(t, lagging.CheckRead(&sourcelag.ReadSet{Walk: &genpinv1.WalkQuery{}}, 1))
 }
 
 func TestHighestBoundNeverFailsARead(t *testing.T) {

@@ -1777,8 +1777,14 @@ type StreamRecord struct {
 	MaxSourceLag       *durationpb.Duration `protobuf:"bytes,15,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
 	WriteSet           *v1.WriteSet         `protobuf:"bytes,16,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
 	IsWriteSetDeclared bool                 `protobuf:"varint,17,opt,name=is_write_set_declared,json=isWriteSetDeclared,proto3" json:"is_write_set_declared,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	MarkerEpoch        uint64               `protobuf:"varint,30,opt,name=marker_epoch,json=markerEpoch,proto3" json:"marker_epoch,omitempty"`
+	// As in OpenStreamRequest.
+	MappingDigest uint64 `protobuf:"fixed64,31,opt,name=mapping_digest,json=mappingDigest,proto3" json:"mapping_digest,omitempty"`
+	// If is_narrowing is set, the next marker replaces write_set by narrowed_write_set.
+	IsNarrowing      bool         `protobuf:"varint,32,opt,name=is_narrowing,json=isNarrowing,proto3" json:"is_narrowing,omitempty"`
+	NarrowedWriteSet *v1.WriteSet `protobuf:"bytes,33,opt,name=narrowed_write_set,json=narrowedWriteSet,proto3" json:"narrowed_write_set,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StreamRecord) Reset() {
@@ -1928,6 +1934,34 @@ func (x *StreamRecord) GetIsWriteSetDeclared() bool {
 		return x.IsWriteSetDeclared
 	}
 	return false
+}
+
+func (x *StreamRecord) GetMarkerEpoch() uint64 {
+	if x != nil {
+		return x.MarkerEpoch
+	}
+	return 0
+}
+
+func (x *StreamRecord) GetMappingDigest() uint64 {
+	if x != nil {
+		return x.MappingDigest
+	}
+	return 0
+}
+
+func (x *StreamRecord) GetIsNarrowing() bool {
+	if x != nil {
+		return x.IsNarrowing
+	}
+	return false
+}
+
+func (x *StreamRecord) GetNarrowedWriteSet() *v1.WriteSet {
+	if x != nil {
+		return x.NarrowedWriteSet
+	}
+	return nil
 }
 
 type PartitionSnapshot struct {
@@ -2407,7 +2441,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
 	"StagedPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xca\x05\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xfa\x06\n" +
 	"\fStreamRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2428,7 +2462,11 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x12renewal_request_id\x18\x0e \x01(\x04R\x10renewalRequestId\x12?\n" +
 	"\x0emax_source_lag\x18\x0f \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x10 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
-	"\x15is_write_set_declared\x18\x11 \x01(\bR\x12isWriteSetDeclared\"\x8f\x04\n" +
+	"\x15is_write_set_declared\x18\x11 \x01(\bR\x12isWriteSetDeclared\x12!\n" +
+	"\fmarker_epoch\x18\x1e \x01(\x04R\vmarkerEpoch\x12%\n" +
+	"\x0emapping_digest\x18\x1f \x01(\x06R\rmappingDigest\x12!\n" +
+	"\fis_narrowing\x18  \x01(\bR\visNarrowing\x12A\n" +
+	"\x12narrowed_write_set\x18! \x01(\v2\x13.genpin.v1.WriteSetR\x10narrowedWriteSet\"\x8f\x04\n" +
 	"\x11PartitionSnapshot\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12*\n" +
@@ -2562,37 +2600,38 @@ var file_outbox_peer_proto_depIdxs = []int32{
 	39, // 30: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
 	40, // 31: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
 	41, // 32: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
-	15, // 33: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	29, // 34: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	28, // 35: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	23, // 36: genpin.v1.PartitionSnapshot.recent_erasures:type_name -> genpin.v1.ErasureRecord
-	26, // 37: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	25, // 38: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	18, // 39: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	33, // 40: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	36, // 41: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	34, // 42: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
-	11, // 43: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	12, // 44: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
-	16, // 45: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	9,  // 46: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	7,  // 47: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	4,  // 48: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	0,  // 49: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
-	2,  // 50: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	17, // 51: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	13, // 52: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
-	17, // 53: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	10, // 54: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	8,  // 55: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	5,  // 56: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	1,  // 57: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
-	3,  // 58: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	51, // [51:59] is the sub-list for method output_type
-	43, // [43:51] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	41, // 33: genpin.v1.StreamRecord.narrowed_write_set:type_name -> genpin.v1.WriteSet
+	15, // 34: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	29, // 35: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	28, // 36: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	23, // 37: genpin.v1.PartitionSnapshot.recent_erasures:type_name -> genpin.v1.ErasureRecord
+	26, // 38: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	25, // 39: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	18, // 40: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	33, // 41: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	36, // 42: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	34, // 43: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
+	11, // 44: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	12, // 45: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
+	16, // 46: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	9,  // 47: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	7,  // 48: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	4,  // 49: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	0,  // 50: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
+	2,  // 51: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	17, // 52: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	13, // 53: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
+	17, // 54: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	10, // 55: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	8,  // 56: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	5,  // 57: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	1,  // 58: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
+	3,  // 59: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	52, // [52:60] is the sub-list for method output_type
+	44, // [44:52] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_outbox_peer_proto_init() }

@@ -21,7 +21,8 @@ type List struct {
 }
 
 // NewList returns the List of sources, each with the bound that it exceeds as its max_source_lag. The encoding is
-// deterministic. If it would exceed maxListBytes, the first stream stands for all, with a write set of all data.
+// deterministic. If it would exceed maxListBytes, the later statuses are left out, and then the first stream stands for all,
+// with the union of their write sets. So a List always fails every read that one of sources would.
 func NewList(sources []*genpinv1.SourceState) *List {
 	if len(sources) == 0 {
 		return nil
@@ -30,6 +31,7 @@ func NewList(sources []*genpinv1.SourceState) *List {
 	for _, source := range sources {
 		message.Sources = append(message.Sources, &genpinv1.SourceState{
 			Stream: source.Stream, Status: source.Status, MaxSourceLag: source.MaxSourceLag, WriteSet: source.WriteSet,
+			MergedCount: source.MergedCount,
 		})
 	}
 	slices.SortStableFunc(
@@ -40,8 +42,17 @@ func NewList(sources []*genpinv1.SourceState) *List {
 		return a.Stream == b.Stream && proto.Equal(a, b)
 	})
 	if message.SizeVT() > maxListBytes {
+		for _, source := range message.Sources[1:] {
+			source.Status = ""
+		}
+	}
+	if message.SizeVT() > maxListBytes {
+		first := message.Sources[0]
+		for _, source := range message.Sources[1:] {
+			first.WriteSet = Union(first.WriteSet, source.WriteSet)
+			first.MergedCount += 1 + source.MergedCount
+		}
 		message.Sources = message.Sources[:1]
-		message.Sources[0].WriteSet = nil
 	}
 	encoded, _ := message.MarshalVT() // MarshalVT cannot fail for this message.
 	return &List{sources: message.Sources, encoded: encoded}
@@ -78,6 +89,11 @@ func (l *List) GetSources() []*genpinv1.SourceState {
 	return l.sources
 }
 
+// IsMerged reports whether an element also stands for streams that the List does not name.
+func (l *List) IsMerged() bool {
+	return slices.ContainsFunc(l.GetSources(), func(source *genpinv1.SourceState) bool { return source.MergedCount > 0 })
+}
+
 // Contains reports whether stream is an element.
 func (l *List) Contains(stream string) bool {
 	return slices.ContainsFunc(
@@ -101,9 +117,12 @@ func newLaggingError(source *genpinv1.SourceState, readSet *ReadSet, generation 
 	if source.WriteSet != nil {
 		subject = fmt.Sprintf("the read's %s query uses", readSet.findOverlappingField(source.WriteSet))
 	}
-	status := "it has reported no status, so check that its producer runs"
+	status := "check that its producer runs, and its status in `genpin status`"
 	if source.Status != "" {
 		status = fmt.Sprintf("its last status is %q", source.Status)
+	}
+	if source.MergedCount > 0 {
+		status += fmt.Sprintf("; the data may instead be that of one of %d other lagging streams", source.MergedCount)
 	}
 	return apierror.New(apierror.SourceLagging,
 		"%s data of stream %q, which at generation %d is not known to be within %s of its source; %s",

@@ -42,14 +42,15 @@ func TestEventsExtendAWriteSet(t *testing.T) {
 	}
 }
 
-// An event that addEvent does not know would make every read depend on its stream.
+// An event that addEvent does not know would make every read depend on its stream. Only an erasure must (K1330).
 func TestEveryKindOfEventHasAWriteSet(t *testing.T) {
 	fields := (&genpinv1.Event{}).ProtoReflect().Descriptor().Fields()
 	for index := range fields.Len() {
 		event := &genpinv1.Event{}
 		message := event.ProtoReflect()
 		message.Set(fields.Get(index), protoreflect.ValueOfMessage(message.NewField(fields.Get(index)).Message()))
-		require.NotNil(t, AddEvents(&genpinv1.WriteSet{}, []*genpinv1.Event{event}), fields.Get(index).Name())
+		isAllData := AddEvents(&genpinv1.WriteSet{}, []*genpinv1.Event{event}) == nil
+		require.Equal(t, event.GetEraseEntity() != nil, isAllData, fields.Get(index).Name())
 	}
 }
 
@@ -111,14 +112,23 @@ func TestListNamesTheStreamThatAReadUses(t *testing.T) {
 	)
 }
 
-func TestListAboveItsSizeLimitFailsEveryRead(t *testing.T) {
-	var sources []*genpinv1.SourceState
-	for index := range 100 {
-		sources = append(sources, &genpinv1.SourceState{
-			Stream: fmt.Sprint(index), Status: strings.Repeat("s", 256), WriteSet: &genpinv1.WriteSet{Nodes: true},
-		})
+// K1331
+func TestListAboveItsSizeLimitFailsTheReadsOfEveryStream(t *testing.T) {
+	for _, streamCount := range []int{100, 700, 5000} {
+		var sources []*genpinv1.SourceState
+		for index := range streamCount {
+			sources = append(sources, &genpinv1.SourceState{
+				Stream: fmt.Sprint("stream-of-table-", index), Status: strings.Repeat("s", 256),
+				WriteSet: &genpinv1.WriteSet{FeatureGroups: []string{fmt.Sprint("g", index)}},
+			})
+		}
+		list, err := DecodeList(NewList(sources).GetEncoding())
+		require.NoError(t, err)
+		require.Equal(t, streamCount > 100, list.IsMerged())
+		for _, source := range sources {
+			require.NotNil(t, list.CheckRead(&ReadSet{Features: &genpinv1.FeatureQuery{Groups: source.WriteSet.FeatureGroups}}, 1))
+		}
+		isSearchRefused := list.CheckRead(&ReadSet{Documents: &genpinv1.DocumentQuery{}}, 1) != nil
+		require.Equal(t, streamCount == 5000, isSearchRefused, "only a union above the limit of a write set is all data")
 	}
-	list := NewList(sources)
-	require.LessOrEqual(t, len(list.GetEncoding()), maxListBytes)
-	require.NotNil(t, list.CheckRead(&ReadSet{Documents: &genpinv1.DocumentQuery{}}, 1))
 }

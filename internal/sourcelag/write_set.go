@@ -29,6 +29,36 @@ func NormalizeWriteSet(declared *genpinv1.WriteSet) *genpinv1.WriteSet {
 	return writeSet
 }
 
+// Includes reports whether writeSet has all data of other.
+func Includes(writeSet, other *genpinv1.WriteSet) bool {
+	if writeSet == nil || other == nil {
+		return writeSet == nil
+	}
+	includesNames := func(names, otherNames []string) bool {
+		return !slices.ContainsFunc(otherNames, func(name string) bool { return !containsName(names, name) })
+	}
+	return includesNames(writeSet.FeatureGroups, other.FeatureGroups) && includesNames(writeSet.EdgeTypes, other.EdgeTypes) &&
+		includesNames(writeSet.UniqueKeys, other.UniqueKeys) && (writeSet.Nodes || !other.Nodes) && (writeSet.Documents || !other.Documents)
+}
+
+// Union returns the data of both write sets. That is first itself if second adds nothing.
+func Union(first, second *genpinv1.WriteSet) *genpinv1.WriteSet {
+	if Includes(first, second) {
+		return first
+	}
+	if second == nil {
+		return nil
+	}
+	merged := proto.CloneOf(first)
+	proto.Merge(merged, second)
+	return NormalizeWriteSet(merged)
+}
+
+// ContainsEvent reports whether writeSet has the data that event writes.
+func ContainsEvent(writeSet *genpinv1.WriteSet, event *genpinv1.Event) bool {
+	return writeSet == nil || addEvent(writeSet, event) == writeSet
+}
+
 // AddEvents returns the union of writeSet and the data that events write. That is writeSet itself if they add nothing.
 func AddEvents(writeSet *genpinv1.WriteSet, events []*genpinv1.Event) *genpinv1.WriteSet {
 	for _, event := range events {
@@ -57,8 +87,8 @@ func addEvent(writeSet *genpinv1.WriteSet, event *genpinv1.Event) *genpinv1.Writ
 		*genpinv1.Event_PutDocumentWithProperties:
 		return addItem(writeSet, genpinv1.Store_STORE_DOCUMENT, "")
 	case *genpinv1.Event_EraseEntity:
-		// It names no group or key, so reads of those depend on the stream only if that declares or writes them.
-		return addItem(addItem(writeSet, genpinv1.Store_STORE_GRAPH, ""), genpinv1.Store_STORE_DOCUMENT, "")
+		// It can delete items of every group, edge type and key.
+		return nil
 	case *genpinv1.Event_PutKey:
 		return addUniqueKey(writeSet, change.PutKey.GetName())
 	case *genpinv1.Event_DeleteKey:
@@ -94,17 +124,14 @@ func addItem(writeSet *genpinv1.WriteSet, store genpinv1.Store, name string) *ge
 	default:
 		return writeSet
 	}
-	proto.Merge(addition, writeSet)
-	return NormalizeWriteSet(addition)
+	return Union(writeSet, addition)
 }
 
 func addUniqueKey(writeSet *genpinv1.WriteSet, name string) *genpinv1.WriteSet {
 	if containsName(writeSet.UniqueKeys, name) {
 		return writeSet
 	}
-	addition := &genpinv1.WriteSet{UniqueKeys: []string{strings.Clone(name)}}
-	proto.Merge(addition, writeSet)
-	return NormalizeWriteSet(addition)
+	return Union(writeSet, &genpinv1.WriteSet{UniqueKeys: []string{strings.Clone(name)}})
 }
 
 func containsName(names []string, name string) bool {

@@ -1,12 +1,15 @@
 package capture_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
 )
 
 const (
@@ -86,4 +89,34 @@ func TestCaptureContinuesAfterAConcurrentChangeOfThePublication(t *testing.T) {
 			assert.Equal(t, newScore(2.0), f.readFeatures("c-1"))
 		})
 	}
+}
+
+// K1328
+func TestTableMovesToAnotherCaptureOnlyAfterItHasLeftTheFirst(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.executeSQL("CREATE TABLE ranks (id int PRIMARY KEY, score float8); INSERT INTO ranks VALUES (1, 5)")
+	ranks := strings.Replace(ranksMapping, "risk", "rank", 1)
+	first := c.startCapture(scoresMapping + ranks)
+	first.waitForSource()
+	first.stop()
+	successorMapping := "name: ranks\ntables:\n" + ranks
+	c.startCapture(successorMapping).requireFailure(`capture "genpin" has saved`, "restart that capture without the table")
+
+	// A followed stream that is no capture may have taken the rows over.
+	producer, err := c.client.OpenProducer(t.Context(), "application", client.FollowSource(),
+		client.DeclareWriteSet(&genpinv1.WriteSet{FeatureGroups: []string{"rank"}}))
+	require.NoError(t, err)
+	producer.Close()
+	c.startCapture(scoresMapping).requireFailure(`stream "application" may have taken it over`)
+	require.NoError(t, c.client.DeleteStream(t.Context(), "application"))
+
+	c.startCapture(scoresMapping).waitForSource()
+	assert.Nil(t, c.readFeatures("r-1"))
+	c.waitUntil("the first capture no longer counts for the group", func() bool {
+		stream, err := c.client.GetStream(t.Context(), "genpin")
+		return err == nil && slices.Equal(stream.WriteSet.GetFeatureGroups(), []string{"risk"})
+	})
+	c.startCapture(successorMapping).waitForSource()
+	assert.NotNil(t, c.readFeatures("r-1"))
 }

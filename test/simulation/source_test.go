@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
@@ -126,4 +127,48 @@ func TestStoppedSourceStaysUnreadableThroughFaults(t *testing.T) {
 		w.isSourceStopped.Store(false)
 		c.WaitUntil(simulation.RecoveryTimeout, w.readNode)
 	})
+}
+
+// K1329: no read gets a lagging stream's first write to a group as fresh, whatever the stream has declared.
+func TestFirstWriteToAGroupHasTheLagOfItsStream(t *testing.T) {
+	t.Parallel()
+	for _, options := range [][]client.ProducerOption{nil, {client.DeclareWriteSet(&genpinv1.WriteSet{Nodes: true})}} {
+		simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
+			const lag = 3 * time.Second
+			ctx := c.T.Context()
+			schema := &genpinv1.Schema{}
+			for index := range 30 {
+				schema.FeatureGroups = append(schema.FeatureGroups, &genpinv1.FeatureGroupSchema{Name: fmt.Sprint("group-", index)})
+			}
+			_, err := c.Client.ExtendSchema(ctx, schema)
+			require.NoError(c.T, err)
+			producer, err := c.Client.OpenProducer(ctx, "crm", append(options, client.FollowSource(), client.MaxSourceLag(time.Hour))...)
+			require.NoError(c.T, err)
+			defer producer.Close()
+			_, err = producer.Append(ctx, []*genpinv1.Event{{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: "ann"}}}}, nil)
+			require.NoError(c.T, err)
+			time.Sleep(time.Second)
+			marker, err := c.Client.CreateSourceMarker(ctx)
+			require.NoError(c.T, err)
+			require.NoError(c.T, producer.ReportSourceProgress(ctx, marker))
+			time.Sleep(lag)
+			readGroup := func(name, sessionToken string) error {
+				_, err := c.Client.GetContext(ctx, &genpinv1.GetContextRequest{
+					Features:     &genpinv1.FeatureQuery{EntityId: "ann", Groups: []string{name}},
+					SessionToken: sessionToken, MaxStaleness: durationpb.New(lag / 3),
+				})
+				return err
+			}
+			for index, group := range schema.FeatureGroups[1:] {
+				put := &genpinv1.Event_PutFeatures{PutFeatures: &genpinv1.PutFeatures{EntityId: "ann", Group: group.Name}}
+				receipt, err := producer.Append(ctx, []*genpinv1.Event{{Change: put}}, nil)
+				require.NoError(c.T, err)
+				if index%2 == 0 {
+					require.NoError(c.T, readGroup("group-0", receipt.SessionToken), "the stream has not written that group")
+				}
+				err = readGroup(group.Name, receipt.SessionToken)
+				require.Equal(c.T, apierror.StalenessExceeded, apierror.GetReason(err), err)
+			}
+		})
+	}
 }

@@ -75,6 +75,10 @@ func TestStreamOfTheReleaseCountsForAllDataUntilItDeclaresAWriteSet(t *testing.T
 		producer, err := genpin.OpenProducer(t.Context(), stream, client.FollowSource(),
 			client.DeclareWriteSet(&genpinv1.WriteSet{Documents: true}))
 		require.NoError(t, err)
+		marker, err := genpin.CreateSourceMarker(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, producer.ReportSourceProgress(t.Context(), marker))
+		require.NoError(t, producer.Flush(t.Context()))
 		producer.Close()
 	}
 	waitUntil(t, "the walk succeeds", func() bool { return readWalk() == nil })

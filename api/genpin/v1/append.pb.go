@@ -1854,12 +1854,16 @@ type OpenStreamRequest struct {
 	// used that data. A generation has the lag of the last moment at which it was the newest in the outbox, so a stalled
 	// publication is not source lag.
 	MaxSourceLag *durationpb.Duration `protobuf:"bytes,8,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
-	// With follows_source: replaces the stream's write set, so that reads depend on the stream before its first write.
-	// Absent keeps it. In either case, the outbox adds to it whatever the stream writes, but possibly just after that
-	// has become visible. Without a declaration, a stream counts for the staleness of every read until it has written something
-	// and reported a marker. One that had events before it followed a source, or followed one before format version 4,
-	// counts as writing all data.
-	WriteSet      *WriteSet `protobuf:"bytes,9,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	// With follows_source: the stream's write set, so that reads depend on the stream before its first write. Absent keeps it.
+	// Data that it adds counts at once, and makes the lag unknown until the next source_marker. Data that it leaves out counts
+	// until that marker, so delete its items first. In either case, the outbox adds whatever the stream writes from now on, and
+	// erase_entity adds all data. Without a declaration, a stream counts for the staleness of every read until it has written
+	// something and reported a marker. One that had events before it followed a source, or followed one before format
+	// version 4, counts as writing all data.
+	WriteSet *WriteSet `protobuf:"bytes,9,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	// With follows_source: a digest of how the producer derives items from its source. If it differs from the previous one, and
+	// neither is 0, the earlier markers say nothing about the new items, so the lag is unknown until the next source_marker.
+	MappingDigest uint64 `protobuf:"fixed64,10,opt,name=mapping_digest,json=mappingDigest,proto3" json:"mapping_digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1955,6 +1959,13 @@ func (x *OpenStreamRequest) GetWriteSet() *WriteSet {
 		return x.WriteSet
 	}
 	return nil
+}
+
+func (x *OpenStreamRequest) GetMappingDigest() uint64 {
+	if x != nil {
+		return x.MappingDigest
+	}
+	return 0
 }
 
 type DeleteStreamRequest struct {
@@ -3274,7 +3285,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x04item\x18\x02 \x01(\v2\x0f.genpin.v1.ItemR\x04item\x12\x10\n" +
 	"\x03row\x18\x03 \x01(\tR\x03row\x12\x16\n" +
 	"\x06column\x18\x04 \x01(\tR\x06column\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\"\x8d\x03\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\"\xb4\x03\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
@@ -3285,7 +3296,9 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0eexpected_epoch\x18\x06 \x01(\x04R\rexpectedEpoch\x12.\n" +
 	"\x13previous_request_id\x18\a \x01(\x04R\x11previousRequestId\x12?\n" +
 	"\x0emax_source_lag\x18\b \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
-	"\twrite_set\x18\t \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\"C\n" +
+	"\twrite_set\x18\t \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12%\n" +
+	"\x0emapping_digest\x18\n" +
+	" \x01(\x06R\rmappingDigest\"C\n" +
 	"\x13DeleteStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +

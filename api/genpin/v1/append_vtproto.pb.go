@@ -1670,6 +1670,12 @@ func (m *OpenStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MappingDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MappingDigest))
+		i--
+		dAtA[i] = 0x51
+	}
 	if m.WriteSet != nil {
 		size, err := m.WriteSet.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3490,6 +3496,9 @@ func (m *OpenStreamRequest) SizeVT() (n int) {
 	if m.WriteSet != nil {
 		l = m.WriteSet.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MappingDigest != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8154,6 +8163,16 @@ func (m *OpenStreamRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MappingDigest", wireType)
+			}
+			m.MappingDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MappingDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15226,6 +15245,16 @@ func (m *OpenStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MappingDigest", wireType)
+			}
+			m.MappingDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MappingDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1571,7 +1571,11 @@ type SourceState struct {
 	// An upper bound on how far the stream is behind its source. Absent if unknown.
 	Lag *durationpb.Duration `protobuf:"bytes,5,opt,name=lag,proto3" json:"lag,omitempty"`
 	// Set in status only: reads without max_staleness that use write_set fail with SOURCE_LAGGING.
-	IsLagging     bool `protobuf:"varint,6,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	IsLagging bool `protobuf:"varint,6,opt,name=is_lagging,json=isLagging,proto3" json:"is_lagging,omitempty"`
+	// As in SourceProgress.
+	MarkerEpoch uint64 `protobuf:"varint,7,opt,name=marker_epoch,json=markerEpoch,proto3" json:"marker_epoch,omitempty"`
+	// In a list of lagging streams that would be too long: the number of other streams whose data write_set also has.
+	MergedCount   uint32 `protobuf:"varint,8,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1646,6 +1650,20 @@ func (x *SourceState) GetIsLagging() bool {
 		return x.IsLagging
 	}
 	return false
+}
+
+func (x *SourceState) GetMarkerEpoch() uint64 {
+	if x != nil {
+		return x.MarkerEpoch
+	}
+	return 0
+}
+
+func (x *SourceState) GetMergedCount() uint32 {
+	if x != nil {
+		return x.MergedCount
+	}
+	return 0
 }
 
 type SourceList struct {
@@ -1808,7 +1826,7 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x01(\bR\x05nodes\x12\x1c\n" +
 	"\tdocuments\x18\x04 \x01(\bR\tdocuments\x12\x1f\n" +
 	"\vunique_keys\x18\b \x03(\tR\n" +
-	"uniqueKeys\"\xfc\x01\n" +
+	"uniqueKeys\"\xc2\x02\n" +
 	"\vSourceState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12?\n" +
@@ -1816,7 +1834,9 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\twrite_set\x18\x04 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12+\n" +
 	"\x03lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x03lag\x12\x1d\n" +
 	"\n" +
-	"is_lagging\x18\x06 \x01(\bR\tisLagging\">\n" +
+	"is_lagging\x18\x06 \x01(\bR\tisLagging\x12!\n" +
+	"\fmarker_epoch\x18\a \x01(\x04R\vmarkerEpoch\x12!\n" +
+	"\fmerged_count\x18\b \x01(\rR\vmergedCount\">\n" +
 	"\n" +
 	"SourceList\x120\n" +
 	"\asources\x18\x01 \x03(\v2\x16.genpin.v1.SourceStateR\asources*V\n" +

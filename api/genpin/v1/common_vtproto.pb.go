@@ -1273,6 +1273,16 @@ func (m *SourceState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MergedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MergedCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.MarkerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkerEpoch))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsLagging {
 		i--
 		if m.IsLagging {
@@ -1910,6 +1920,12 @@ func (m *SourceState) SizeVT() (n int) {
 	}
 	if m.IsLagging {
 		n += 2
+	}
+	if m.MarkerEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkerEpoch))
+	}
+	if m.MergedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MergedCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5248,6 +5264,44 @@ func (m *SourceState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerEpoch", wireType)
+			}
+			m.MarkerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedCount", wireType)
+			}
+			m.MergedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8776,6 +8830,44 @@ func (m *SourceState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLagging = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerEpoch", wireType)
+			}
+			m.MarkerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedCount", wireType)
+			}
+			m.MergedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MergedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

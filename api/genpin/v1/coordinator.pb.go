@@ -802,6 +802,8 @@ type Publication struct {
 	IsSourceUnreported bool `protobuf:"varint,9,opt,name=is_source_unreported,json=isSourceUnreported,proto3" json:"is_source_unreported,omitempty"`
 	// The streams whose lag at published_generation exceeds their max_source_lag: an encoded SourceList, without lags.
 	LaggingSources []byte `protobuf:"bytes,20,opt,name=lagging_sources,json=laggingSources,proto3" json:"lagging_sources,omitempty"`
+	// No write set of a followed stream has grown in a generation above this one, through published_generation.
+	WideningGeneration uint64 `protobuf:"varint,21,opt,name=widening_generation,json=wideningGeneration,proto3" json:"widening_generation,omitempty"`
 	// The format version of the newest head that the leader has read; 0 means 3, or that it has read none.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The lineage of published_generation. See ConfirmResponse.repeats_lineage.
@@ -908,6 +910,13 @@ func (x *Publication) GetLaggingSources() []byte {
 		return x.LaggingSources
 	}
 	return nil
+}
+
+func (x *Publication) GetWideningGeneration() uint64 {
+	if x != nil {
+		return x.WideningGeneration
+	}
+	return 0
 }
 
 func (x *Publication) GetFormatVersion() uint32 {
@@ -1485,7 +1494,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x0fevent_staleness\x18\x14 \x01(\v2\x19.google.protobuf.DurationR\x0eeventStaleness\x12/\n" +
 	"\asources\x18\x15 \x01(\v2\x15.genpin.v1.SourceListR\asources\x12'\n" +
 	"\x0frepeats_sources\x18\x16 \x01(\bR\x0erepeatsSources\x12'\n" +
-	"\x0frepeats_lineage\x18\x1e \x01(\bR\x0erepeatsLineage\"\x8b\x04\n" +
+	"\x0frepeats_lineage\x18\x1e \x01(\bR\x0erepeatsLineage\"\xbc\x04\n" +
 	"\vPublication\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x121\n" +
@@ -1497,7 +1506,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x13is_awaiting_reports\x18\a \x01(\bR\x11isAwaitingReports\x12#\n" +
 	"\roldest_source\x18\b \x01(\tR\foldestSource\x120\n" +
 	"\x14is_source_unreported\x18\t \x01(\bR\x12isSourceUnreported\x12'\n" +
-	"\x0flagging_sources\x18\x14 \x01(\fR\x0elaggingSources\x12%\n" +
+	"\x0flagging_sources\x18\x14 \x01(\fR\x0elaggingSources\x12/\n" +
+	"\x13widening_generation\x18\x15 \x01(\x04R\x12wideningGeneration\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\n" +
 	"\x10\vJ\x04\b\v\x10\f\"\x1a\n" +

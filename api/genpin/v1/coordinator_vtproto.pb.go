@@ -646,6 +646,13 @@ func (m *Publication) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.WideningGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WideningGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.LaggingSources) > 0 {
 		i -= len(m.LaggingSources)
 		copy(dAtA[i:], m.LaggingSources)
@@ -1510,6 +1517,9 @@ func (m *Publication) SizeVT() (n int) {
 	l = len(m.LaggingSources)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WideningGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WideningGeneration))
 	}
 	if len(m.Lineage) > 0 {
 		for _, e := range m.Lineage {
@@ -3530,6 +3540,25 @@ func (m *Publication) UnmarshalVT(dAtA []byte) error {
 				m.LaggingSources = []byte{}
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideningGeneration", wireType)
+			}
+			m.WideningGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WideningGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
@@ -6638,6 +6667,25 @@ func (m *Publication) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LaggingSources = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WideningGeneration", wireType)
+			}
+			m.WideningGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WideningGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)

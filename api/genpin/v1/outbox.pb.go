@@ -874,8 +874,10 @@ type SourceProgress struct {
 	WriteSet     *WriteSet            `protobuf:"bytes,6,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
 	// The producer has declared write_set. Otherwise it has only what the stream has written so far.
 	IsWriteSetDeclared bool `protobuf:"varint,7,opt,name=is_write_set_declared,json=isWriteSetDeclared,proto3" json:"is_write_set_declared,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The epoch of the stream that last discarded its marker, or 0. What was known of its lag holds only for one value.
+	MarkerEpoch   uint64 `protobuf:"varint,8,opt,name=marker_epoch,json=markerEpoch,proto3" json:"marker_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceProgress) Reset() {
@@ -948,6 +950,13 @@ func (x *SourceProgress) GetIsWriteSetDeclared() bool {
 		return x.IsWriteSetDeclared
 	}
 	return false
+}
+
+func (x *SourceProgress) GetMarkerEpoch() uint64 {
+	if x != nil {
+		return x.MarkerEpoch
+	}
+	return 0
 }
 
 // CommitSpan is the run of generations that delivers one large staged transaction and no other event. The generations
@@ -1622,14 +1631,15 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x84\x02\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xa7\x02\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
 	"\x06status\x18\x03 \x01(\tR\x06status\x12?\n" +
 	"\x0emax_source_lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x06 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
-	"\x15is_write_set_declared\x18\a \x01(\bR\x12isWriteSetDeclaredJ\x04\b\x04\x10\x05\"\x93\x01\n" +
+	"\x15is_write_set_declared\x18\a \x01(\bR\x12isWriteSetDeclared\x12!\n" +
+	"\fmarker_epoch\x18\b \x01(\x04R\vmarkerEpochJ\x04\b\x04\x10\x05\"\x93\x01\n" +
 	"\n" +
 	"CommitSpan\x121\n" +
 	"\x14announced_generation\x18\x01 \x01(\x04R\x13announcedGeneration\x12)\n" +

@@ -790,6 +790,11 @@ func (m *SourceProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MarkerEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MarkerEpoch))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsWriteSetDeclared {
 		i--
 		if m.IsWriteSetDeclared {
@@ -1713,6 +1718,9 @@ func (m *SourceProgress) SizeVT() (n int) {
 	}
 	if m.IsWriteSetDeclared {
 		n += 2
+	}
+	if m.MarkerEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MarkerEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4074,6 +4082,25 @@ func (m *SourceProgress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsWriteSetDeclared = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerEpoch", wireType)
+			}
+			m.MarkerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7646,6 +7673,25 @@ func (m *SourceProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsWriteSetDeclared = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarkerEpoch", wireType)
+			}
+			m.MarkerEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MarkerEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

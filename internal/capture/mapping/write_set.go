@@ -1,11 +1,14 @@
 package mapping
 
 import (
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/sourcelag"
 )
 
-// GetWriteSet returns the data that the mappings of f can write, or nil if its names exceed limits.MaxWriteSetBytes.
+// GetWriteSet returns the data that the mappings of f can write. The outbox takes one with too many names for all data.
 func (f *File) GetWriteSet() *genpinv1.WriteSet {
 	writeSet := &genpinv1.WriteSet{}
 	for _, table := range f.Tables {
@@ -21,5 +24,17 @@ func (f *File) GetWriteSet() *genpinv1.WriteSet {
 		writeSet.Nodes = writeSet.Nodes || len(table.Nodes) > 0
 		writeSet.Documents = writeSet.Documents || len(table.Documents) > 0 || len(table.Vectors) > 0
 	}
-	return sourcelag.NormalizeWriteSet(writeSet)
+	for _, names := range []*[]string{&writeSet.FeatureGroups, &writeSet.EdgeTypes, &writeSet.UniqueKeys} {
+		slices.Sort(*names)
+		*names = slices.Compact(*names)
+	}
+	return writeSet
+}
+
+// ComputeDigest returns OpenStreamRequest.mapping_digest, which ignores the order of the tables.
+func (f *File) ComputeDigest() (digest uint64) {
+	for _, table := range f.Tables {
+		digest += xxhash.Sum64String(table.String() + "\n" + table.FormatDefinition())
+	}
+	return digest
 }

@@ -1,6 +1,7 @@
 package mapping
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -33,4 +34,15 @@ func TestMaxSourceLagIsADurationWithinItsLimits(t *testing.T) {
 		_, err := Parse("mapping.yaml", []byte("max_source_lag: "+value+"\n"+writeSetTables))
 		require.ErrorContains(t, err, "mapping.yaml", value)
 	}
+}
+
+// K1332: the outbox takes an absent write set for no declaration.
+func TestLargeMappingDeclaresAllItsNames(t *testing.T) {
+	content := "tables:\n- table: links\n  edges:\n"
+	for index := range 300 {
+		content += fmt.Sprintf("  - {type: customer_relationship_kind_%03d, source: '{a}', target: '{b}'}\n", index)
+	}
+	file, err := Parse("mapping.yaml", []byte(content))
+	require.NoError(t, err)
+	require.Len(t, file.GetWriteSet().GetEdgeTypes(), 300)
 }

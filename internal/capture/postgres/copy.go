@@ -62,11 +62,7 @@ func (a *attempt) prepareCopy(ctx context.Context, p *plan) (*capture.Sweeper, e
 		}
 		a.Logger.Info("copying a table", "table", table.String(), "cause", table.copyCause)
 	}
-	return a.NewSweeper(ctx, capture.Replacement{
-		RemovedKeySpaces: p.removedKeySpaces,
-		CopiedKeySpaces:  p.listCopiedKeySpaces(),
-		SavedDigest:      a.takeReplacedDigest(p),
-	})
+	return a.listReplacedItems(ctx, p)
 }
 
 // copySnapshot is the state of the source that a copy leads to.
@@ -167,6 +163,9 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, l
 	a.Logger.Info("the copy is saved", "position", taken.position.String())
 	// A generation that staleness shows as current must not refuse a filter for the sake of the replaced items.
 	if err := a.ExtendSchema(ctx, p.listBindings(), true); err != nil {
+		return err
+	}
+	if err := a.ReleaseUnmappedData(ctx); err != nil {
 		return err
 	}
 	if err := a.ReportProgress(ctx, taken.marker); err != nil {

@@ -67,13 +67,17 @@ type sourceTable struct {
 	message *genpinv1.SourceList
 	// sources ascend by stream.
 	sources []*followedSource
+	// The write sets of sources hold through knownGeneration, and beyond it unless wideningGeneration is higher.
+	knownGeneration    uint64
+	wideningGeneration uint64
 	// deletionCount is the number of sources with an endGeneration.
 	deletionCount int
-	// leaseList is the result of listExceeding for leaseBound, if that found exactly leaseStates.
-	leaseList   *sourcelag.List
-	leaseBound  time.Duration
-	leaseStates []*genpinv1.SourceState
-	scratch     []*genpinv1.SourceState
+	// leaseList is the result of listExceeding for leaseBound and leaseLagging, if that found exactly leaseStates.
+	leaseList    *sourcelag.List
+	leaseLagging *sourcelag.List
+	leaseBound   time.Duration
+	leaseStates  []*genpinv1.SourceState
+	scratch      []*genpinv1.SourceState
 }
 
 // observeConfirmation records a confirmation of generation.
@@ -86,6 +90,7 @@ func (t *sourceTable) observeConfirmation(confirmation Confirmation, generation,
 		}
 		return
 	}
+	t.knownGeneration = max(generation, confirmation.Publication.WideningGeneration)
 	if t.deletionCount > 0 {
 		t.dropDeletedSources(floor)
 	}
@@ -97,7 +102,7 @@ func (t *sourceTable) observeConfirmation(confirmation Confirmation, generation,
 	for _, state := range t.message.Sources {
 		source := &followedSource{}
 		index, exists := slices.BinarySearchFunc(t.sources, state.Stream, compareStream)
-		if exists && t.sources[index].endGeneration == 0 {
+		if exists && t.sources[index].endGeneration == 0 && t.sources[index].state.MarkerEpoch == state.MarkerEpoch {
 			*source = *t.sources[index]
 		}
 		source.state = state
@@ -149,18 +154,25 @@ func (t *sourceTable) findOldest(
 	return oldest, freshAt
 }
 
-// listExceeding returns the streams whose staleness at generation exceeds bound at now.
-func (t *sourceTable) listExceeding(generation uint64, bound, now time.Duration) *sourcelag.List {
+// mayLackWrites reports whether generation may have a stream's write that its write set in the table lacks. An announcement
+// can overtake the confirmation that has the new table.
+func (t *sourceTable) mayLackWrites(generation uint64) bool {
+	return min(generation, t.wideningGeneration) > t.knownGeneration
+}
+
+// listExceeding returns the streams whose staleness at generation exceeds bound at now. If there is none, it names a
+// stream of lagging with an empty write set, which fails no read but an export.
+func (t *sourceTable) listExceeding(generation uint64, bound, now time.Duration, lagging *sourcelag.List) *sourcelag.List {
 	t.scratch = t.scratch[:0]
 	for _, source := range t.sources {
 		if freshAt := source.findFreshAt(generation); freshAt == Never || freshAt < now-bound {
 			t.scratch = append(t.scratch, source.state)
 		}
 	}
-	if len(t.scratch) == 0 {
+	if len(t.scratch) == 0 && lagging == nil {
 		return nil
 	}
-	if bound != t.leaseBound || !slices.Equal(t.scratch, t.leaseStates) {
+	if bound != t.leaseBound || lagging != t.leaseLagging || !slices.Equal(t.scratch, t.leaseStates) {
 		var states []*genpinv1.SourceState
 		for _, state := range t.scratch {
 			states = append(states, &genpinv1.SourceState{
@@ -170,7 +182,11 @@ func (t *sourceTable) listExceeding(generation uint64, bound, now time.Duration)
 				MaxSourceLag: durationpb.New(bound),
 			})
 		}
+		if len(states) == 0 {
+			states = append(states, &genpinv1.SourceState{Stream: lagging.GetSources()[0].Stream, WriteSet: &genpinv1.WriteSet{}})
+		}
 		t.leaseList = sourcelag.NewList(states)
+		t.leaseLagging = lagging
 		t.leaseBound = bound
 		t.leaseStates = append(t.leaseStates[:0], t.scratch...)
 	}
@@ -223,7 +239,7 @@ func (t *Tracker) findLaggingSources(pin *Pin, generation uint64, now time.Durat
 	case pin.Lease != 0:
 		return pin.LaggingSources
 	case pin.IsBounded:
-		return t.sources.listExceeding(generation, pin.MaxStaleness, now)
+		return t.sources.listExceeding(generation, pin.MaxStaleness, now, t.laggingHistory.findList(generation))
 	}
 	return t.laggingHistory.findList(generation)
 }
@@ -232,6 +248,11 @@ func (t *Tracker) findLaggingSources(pin *Pin, generation uint64, now time.Durat
 // had committed, or Never.
 func (t *Tracker) findFreshAt(readSet *sourcelag.ReadSet, generation uint64) time.Duration {
 	_, sourceFreshAt := t.sources.findOldest(readSet, generation)
+	if t.sources.mayLackWrites(generation) {
+		for _, source := range t.sources.sources {
+			sourceFreshAt = min(sourceFreshAt, source.findFreshAt(generation))
+		}
+	}
 	return min(t.findRecord(generation).freshAt, sourceFreshAt)
 }
 

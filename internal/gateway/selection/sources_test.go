@@ -175,3 +175,45 @@ func TestDeletedStreamCountsForTheGenerationsThatHadIt(t *testing.T) {
 	confirmSources(tracker, trimmed, 115*second)
 	require.Empty(t, tracker.sources.sources)
 }
+
+// K1329
+func TestEveryStreamCountsUntilAWiderWriteSetIsConfirmed(t *testing.T) {
+	const now = 111 * second
+	tracker := newTestTracker()
+	confirmSources(tracker, newPublication(30), now, newCRM(3*second))
+	tracker.ObservePublication(newPublication(31))
+	require.Equal(t, now, tracker.findFreshAt(usageRead, 31))
+	widened := newPublication(32)
+	widened.WideningGeneration = 32
+	tracker.ObservePublication(widened)
+	require.Equal(t, now-3*second, tracker.findFreshAt(usageRead, 32))
+	require.Equal(t, now, tracker.findFreshAt(usageRead, 30))
+	confirmSources(tracker, widened, now, newCRM(3*second))
+	require.Equal(t, now, tracker.findFreshAt(usageRead, 32))
+}
+
+// K1327
+func TestDiscardedMarkerMakesTheStalenessUnknown(t *testing.T) {
+	const now = 111 * second
+	tracker := newTestTracker()
+	confirmSources(tracker, newPublication(30), now, newCRM(0))
+	remapped := newCRM(-1)
+	confirmSources(tracker, newPublication(31), now, remapped)
+	require.Equal(t, now, tracker.findFreshAt(contractRead, 31), "a new leader has not dated the marker yet")
+	remapped = newCRM(-1)
+	remapped.MarkerEpoch = 2
+	confirmSources(tracker, newPublication(32), now, remapped)
+	require.Equal(t, Never, tracker.findFreshAt(contractRead, 32))
+}
+
+// K1337
+func TestLeaseOfABoundedReadNamesALaggingStreamButPermitsItsData(t *testing.T) {
+	const now = 111 * second
+	tracker := newTestTracker()
+	confirmSources(tracker, newLaggingPublication(30), now, newCRM(8*second))
+	lagging := tracker.GetGrant(&Pin{ReadSet: usageRead, IsBounded: true, MaxStaleness: time.Hour, ArrivedAt: now}, 30, now).LaggingSources
+	decoded, err := sourcelag.DecodeList(lagging.GetEncoding())
+	require.NoError(t, err)
+	require.True(t, decoded.Contains("crm"))
+	require.Nil(t, decoded.CheckRead(contractRead, 30))
+}

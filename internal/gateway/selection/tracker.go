@@ -125,6 +125,7 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 	t.lineage = publication.Lineage
 	t.isClosed = publication.IsClosed
 	t.oldestSource = publication.OldestSource
+	t.sources.wideningGeneration = publication.WideningGeneration
 	if publication.IsSourceUnreported {
 		t.forgetFreshness()
 	}

@@ -5,7 +5,6 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/sourcelag"
 )
 
@@ -21,8 +20,6 @@ func CheckOpen(request *genpinv1.OpenStreamRequest) error {
 		return apierror.NewInvalidField("max_source_lag", request.MaxSourceLag.AsDuration(), hint)
 	case !request.FollowsSource && request.WriteSet != nil:
 		return apierror.NewInvalidField("write_set", sourcelag.FormatWriteSet(request.WriteSet), hint)
-	case request.WriteSet.SizeVT() > limits.MaxWriteSetBytes:
-		return apierror.NewLimitExceeded("write_set", request.WriteSet.SizeVT(), limits.MaxWriteSetBytes, "bytes")
 	}
 	return cmp.Or(sourcelag.CheckMaxLag(sourcelag.GetMaxLag(request.MaxSourceLag)),
 		checkNames("write_set.feature_groups", request.WriteSet.GetFeatureGroups()),

@@ -111,6 +111,8 @@ func newNextEpoch(current *outboxpb.StreamRecord) *outboxpb.StreamRecord {
 		Name: current.Name, Epoch: current.Epoch + 1, NextSequence: current.NextSequence, Checkpoint: current.Checkpoint,
 		SourceMarker: current.SourceMarker, SourceStatus: current.SourceStatus, IsTemporary: current.IsTemporary,
 		MaxSourceLag: current.MaxSourceLag, WriteSet: current.WriteSet, IsWriteSetDeclared: current.IsWriteSetDeclared,
+		IsNarrowing: current.IsNarrowing, NarrowedWriteSet: current.NarrowedWriteSet,
+		MappingDigest: current.MappingDigest, MarkerEpoch: current.MarkerEpoch,
 	}
 }
 
@@ -234,7 +236,7 @@ func (l *Leader) PlanAppend(request *genpinv1.AppendRequest) (record *outboxpb.S
 	record = proto.CloneOf(current)
 	record.NextSequence = request.FirstSequence + uint64(len(request.Transactions))
 	record.SourceMarker = max(current.SourceMarker, request.SourceMarker)
-	extendWriteSet(record, request)
+	updateWriteSet(record, request)
 	if request.SourceStatus != nil {
 		record.SourceStatus = *request.SourceStatus
 	}

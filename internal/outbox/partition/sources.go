@@ -14,6 +14,8 @@ import (
 )
 
 // declareSource applies the declarations of request, which has follows_source, to record.
+//
+// Invariant: the write set has all data that the stream has stored or may write, and the marker was reported for all of it.
 func (l *Leader) declareSource(
 	record *outboxpb.StreamRecord,
 	request *genpinv1.OpenStreamRequest,
@@ -36,11 +38,43 @@ func (l *Leader) declareSource(
 		}
 	}
 	record.MaxSourceLag = cmp.Or(request.MaxSourceLag, record.MaxSourceLag)
+	hasNewItems := false
 	if request.WriteSet != nil {
-		record.WriteSet = sourcelag.NormalizeWriteSet(request.WriteSet)
-		record.IsWriteSetDeclared = true
+		declared := sourcelag.NormalizeWriteSet(request.WriteSet)
+		hasNewItems = !sourcelag.Includes(record.WriteSet, declared)
+		replaceWriteSet(record, declared, request.ExpectedEpoch != 0 || record.StagedPartCount > 0, formatVersion)
+	}
+	// A leader of format 4 would not maintain the other fields.
+	if formatVersion < format.V5 {
+		return nil
+	}
+	if request.MappingDigest != 0 {
+		hasNewItems = hasNewItems || record.MappingDigest != 0 && record.MappingDigest != request.MappingDigest
+		record.MappingDigest = request.MappingDigest
+	}
+	if hasNewItems && record.SourceMarker != sourcelag.UnreportedMarker {
+		record.SourceMarker = sourcelag.UnreportedMarker
+		record.MarkerEpoch = record.Epoch
 	}
 	return nil
+}
+
+// replaceWriteSet applies a declaration. The data that it lacks may still have the stream's items, so that counts until
+// the next marker. continuesWrites is set if the new epoch continues what the previous one was writing.
+func replaceWriteSet(record *outboxpb.StreamRecord, declared *genpinv1.WriteSet, continuesWrites bool, formatVersion uint32) {
+	next := declared
+	if continuesWrites && record.IsNarrowing {
+		next = sourcelag.Union(declared, record.NarrowedWriteSet)
+	} else if continuesWrites {
+		next = sourcelag.Union(declared, record.WriteSet)
+	}
+	record.IsWriteSetDeclared = true
+	record.IsNarrowing = formatVersion >= format.V5 && !sourcelag.Includes(next, record.WriteSet)
+	if record.IsNarrowing {
+		record.WriteSet, record.NarrowedWriteSet = sourcelag.Union(record.WriteSet, next), next
+	} else {
+		record.WriteSet, record.NarrowedWriteSet = next, nil
+	}
 }
 
 func (l *Leader) countSources() (count int) {
@@ -52,15 +86,24 @@ func (l *Leader) countSources() (count int) {
 	return count
 }
 
-// extendWriteSet adds the events of request to the write set of record. A part counts as soon as it is staged.
-func extendWriteSet(record *outboxpb.StreamRecord, request *genpinv1.AppendRequest) {
-	if record.WriteSet == nil {
-		return
+// updateWriteSet applies the events and the marker of request to record. A part counts as soon as it is staged.
+func updateWriteSet(record *outboxpb.StreamRecord, request *genpinv1.AppendRequest) {
+	record.WriteSet = addRequest(record.WriteSet, request)
+	record.NarrowedWriteSet = addRequest(record.NarrowedWriteSet, request)
+	if record.IsNarrowing && request.SourceMarker != 0 {
+		record.WriteSet, record.NarrowedWriteSet, record.IsNarrowing = record.NarrowedWriteSet, nil, false
 	}
-	record.WriteSet = sourcelag.AddEvents(record.WriteSet, request.Part.GetEvents())
+}
+
+func addRequest(writeSet *genpinv1.WriteSet, request *genpinv1.AppendRequest) *genpinv1.WriteSet {
+	if writeSet == nil {
+		return nil
+	}
+	writeSet = sourcelag.AddEvents(writeSet, request.Part.GetEvents())
 	for _, transaction := range request.Transactions {
-		record.WriteSet = sourcelag.AddEvents(record.WriteSet, transaction.GetEvents())
+		writeSet = sourcelag.AddEvents(writeSet, transaction.GetEvents())
 	}
+	return writeSet
 }
 
 // setSources makes position describe the streams that follow a source now.
@@ -72,7 +115,7 @@ func (s *State) setSources(position *Position) {
 		record := s.sources[name].Record
 		source := &genpinv1.SourceProgress{
 			Stream: name, Marker: record.SourceMarker, Status: record.SourceStatus,
-			MaxSourceLag: record.MaxSourceLag, IsWriteSetDeclared: record.IsWriteSetDeclared,
+			MaxSourceLag: record.MaxSourceLag, IsWriteSetDeclared: record.IsWriteSetDeclared, MarkerEpoch: record.MarkerEpoch,
 		}
 		if writeSetBytes += record.WriteSet.SizeVT(); writeSetBytes <= limits.MaxWriteSetBytesPerPartition {
 			source.WriteSet = record.WriteSet

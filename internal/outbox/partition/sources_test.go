@@ -19,17 +19,27 @@ import (
 // deleteGroup commits a transaction of stream that writes group, and then replaces the leader by one from a snapshot.
 func (l *testLog) deleteGroup(t *testing.T, stream, group string) {
 	t.Helper()
+	l.commitRequest(t, stream, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{{Events: newGroupDelete(group)}}})
+}
+
+func newGroupDelete(group string) []*genpinv1.Event {
+	return []*genpinv1.Event{{Change: &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{Group: group}}}}
+}
+
+// commitRequest commits request on stream, and then replaces the leader by one from a snapshot.
+func (l *testLog) commitRequest(t *testing.T, stream string, request *genpinv1.AppendRequest) {
+	t.Helper()
 	current := l.leader.GetRecord(stream)
-	event := &genpinv1.Event{
-		Change: &genpinv1.Event_DeleteFeatures{DeleteFeatures: &genpinv1.DeleteFeatures{Group: group}},
-	}
-	record, _, err := l.leader.PlanAppend(&genpinv1.AppendRequest{
-		Stream: stream, Epoch: current.Epoch, FirstSequence: current.NextSequence,
-		Transactions: []*genpinv1.Transaction{{Events: []*genpinv1.Event{event}}},
-	})
+	request.Stream, request.Epoch, request.FirstSequence = stream, current.Epoch, current.NextSequence
+	request.CheckpointSequence = current.CheckpointSequence + 1
+	record, _, err := l.leader.PlanAppend(request)
 	require.NoError(t, err)
 	l.commitEntry(l.leader.NewHeader(record, 100))
 	l.failOver(t)
+}
+
+func (l *testLog) reportMarker(t *testing.T, stream string) {
+	l.commitRequest(t, stream, &genpinv1.AppendRequest{SourceMarker: 50})
 }
 
 func (l *testLog) listWriteSets() (descriptions []string) {
@@ -56,6 +66,9 @@ func TestWriteSetGrowsWithWritesAndIsReplacedByADeclaration(t *testing.T) {
 		&genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Documents: true}},
 	)
 	log.deleteGroup(t, "crm", "plan")
+	require.Equal(t, []string{`crm: group "contract", group "plan", documents`}, log.listWriteSets(), "K1326: its contracts may be stored")
+	log.openStream(t, "crm")
+	log.reportMarker(t, "crm")
 	require.Equal(t, []string{`crm: group "plan", documents`}, log.listWriteSets())
 	require.Equal(t, time.Minute, log.state.GetEnd().Sources[0].MaxSourceLag.AsDuration())
 }
@@ -75,6 +88,7 @@ func TestStreamWithUnrecordedWritesCountsAsWritingAllData(t *testing.T) {
 		t,
 		&genpinv1.OpenStreamRequest{Stream: "old", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Nodes: true}},
 	)
+	log.reportMarker(t, "old")
 	require.Equal(t, []string{"late: all data", "old: nodes"}, log.listWriteSets())
 }
 
@@ -106,4 +120,39 @@ func TestPositionBoundsTheSizeOfItsWriteSets(t *testing.T) {
 		isUnknown = append(isUnknown, source.WriteSet == nil)
 	}
 	require.Equal(t, []bool{false, false, false, false, true}, isUnknown)
+}
+
+// K1327
+func TestMarkerHoldsOnlyForTheDeclarationThatReportedIt(t *testing.T) {
+	log := newTestLog()
+	for _, step := range []struct {
+		groups        []string
+		mappingDigest uint64
+		keepsMarker   bool
+	}{
+		{[]string{"plan"}, 0, false},
+		{[]string{"plan"}, 1, true},
+		{[]string{"plan"}, 1, true},
+		{[]string{"plan"}, 2, false},
+		{[]string{"plan", "contract"}, 2, false},
+		{[]string{"contract"}, 0, true},
+	} {
+		log.commitOpen(t, &genpinv1.OpenStreamRequest{
+			Stream: "crm", FollowsSource: true, WriteSet: &genpinv1.WriteSet{FeatureGroups: step.groups}, MappingDigest: step.mappingDigest,
+		})
+		require.Equal(t, step.keepsMarker, log.state.GetEnd().Sources[0].Marker != sourcelag.UnreportedMarker, step)
+		log.reportMarker(t, "crm")
+	}
+	require.EqualValues(t, 5, log.state.GetEnd().Sources[0].MarkerEpoch)
+}
+
+// K1336
+func TestResumedPartsStayInTheWriteSet(t *testing.T) {
+	log := newTestLog()
+	declaration := &genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, WriteSet: &genpinv1.WriteSet{Nodes: true}, ResumeTransaction: true}
+	log.commitOpen(t, declaration)
+	log.commitRequest(t, "crm", &genpinv1.AppendRequest{Part: &genpinv1.TransactionPart{Number: 1, Events: newGroupDelete("plan"), ResumePosition: []byte{1}}})
+	log.commitOpen(t, declaration)
+	log.commitRequest(t, "crm", &genpinv1.AppendRequest{Part: &genpinv1.TransactionPart{Number: 2, Commit: true}, SourceMarker: 50})
+	require.Equal(t, []string{`crm: group "plan", nodes`}, log.listWriteSets())
 }

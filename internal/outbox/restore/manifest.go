@@ -40,7 +40,7 @@ func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut
 				Name: record.Name, Epoch: generation, NextSequence: record.NextSequence, Checkpoint: record.Checkpoint,
 				SourceMarker: record.SourceMarker, SourceStatus: record.SourceStatus, IsTemporary: record.IsTemporary,
 				MaxSourceLag: record.MaxSourceLag, WriteSet: record.WriteSet,
-				IsWriteSetDeclared: record.IsWriteSetDeclared,
+				IsWriteSetDeclared: record.IsWriteSetDeclared, MappingDigest: record.MappingDigest, MarkerEpoch: record.MarkerEpoch,
 			})
 		}
 		manifest.Partitions = append(manifest.Partitions, restored)

@@ -290,7 +290,7 @@ class MarkInvalid(_message.Message):
     def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., item: _Optional[_Union[Item, _Mapping]] = ..., row: _Optional[str] = ..., column: _Optional[str] = ..., cause: _Optional[str] = ...) -> None: ...
 
 class OpenStreamRequest(_message.Message):
-    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch", "previous_request_id", "max_source_lag", "write_set")
+    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch", "previous_request_id", "max_source_lag", "write_set", "mapping_digest")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     FOLLOWS_SOURCE_FIELD_NUMBER: _ClassVar[int]
@@ -300,6 +300,7 @@ class OpenStreamRequest(_message.Message):
     PREVIOUS_REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     MAX_SOURCE_LAG_FIELD_NUMBER: _ClassVar[int]
     WRITE_SET_FIELD_NUMBER: _ClassVar[int]
+    MAPPING_DIGEST_FIELD_NUMBER: _ClassVar[int]
     stream: str
     request_id: int
     follows_source: bool
@@ -309,7 +310,8 @@ class OpenStreamRequest(_message.Message):
     previous_request_id: int
     max_source_lag: _duration_pb2.Duration
     write_set: _common_pb2.WriteSet
-    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ..., expected_epoch: _Optional[int] = ..., previous_request_id: _Optional[int] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ...) -> None: ...
+    mapping_digest: int
+    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ..., expected_epoch: _Optional[int] = ..., previous_request_id: _Optional[int] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ..., mapping_digest: _Optional[int] = ...) -> None: ...
 
 class DeleteStreamRequest(_message.Message):
     __slots__ = ("stream", "epoch")

@@ -285,20 +285,24 @@ class WriteSet(_message.Message):
     def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., edge_types: _Optional[_Iterable[str]] = ..., nodes: bool = ..., documents: bool = ..., unique_keys: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class SourceState(_message.Message):
-    __slots__ = ("stream", "status", "max_source_lag", "write_set", "lag", "is_lagging")
+    __slots__ = ("stream", "status", "max_source_lag", "write_set", "lag", "is_lagging", "marker_epoch", "merged_count")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     MAX_SOURCE_LAG_FIELD_NUMBER: _ClassVar[int]
     WRITE_SET_FIELD_NUMBER: _ClassVar[int]
     LAG_FIELD_NUMBER: _ClassVar[int]
     IS_LAGGING_FIELD_NUMBER: _ClassVar[int]
+    MARKER_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    MERGED_COUNT_FIELD_NUMBER: _ClassVar[int]
     stream: str
     status: str
     max_source_lag: _duration_pb2.Duration
     write_set: WriteSet
     lag: _duration_pb2.Duration
     is_lagging: bool
-    def __init__(self, stream: _Optional[str] = ..., status: _Optional[str] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[WriteSet, _Mapping]] = ..., lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., is_lagging: bool = ...) -> None: ...
+    marker_epoch: int
+    merged_count: int
+    def __init__(self, stream: _Optional[str] = ..., status: _Optional[str] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[WriteSet, _Mapping]] = ..., lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., is_lagging: bool = ..., marker_epoch: _Optional[int] = ..., merged_count: _Optional[int] = ...) -> None: ...
 
 class SourceList(_message.Message):
     __slots__ = ("sources",)
