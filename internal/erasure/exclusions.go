@@ -46,9 +46,7 @@ func applyExclusions(
 	if err := e.loadExclusions(ctx, backend, batch); err != nil {
 		return err
 	}
-	hasErasure := false
-	visitMutations(func(mutation *storekit.Mutation) { hasErasure = hasErasure || storewire.IsErasure(mutation.Subkey) }, batch.Slices...)
-	if !hasErasure && !e.hasRows && len(e.controlDigests) == 0 {
+	if !e.hasRows && len(e.controlDigests) == 0 && !hasErasure(batch) {
 		return nil
 	}
 	for index, slice := range batch.Slices {

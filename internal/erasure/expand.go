@@ -18,6 +18,11 @@ func DependsOnExclusions(control *genpinv1.StoreControl, batch *genpinv1.CommitB
 	})
 }
 
+func hasErasure(batch *genpinv1.CommitBatch) (isFound bool) {
+	visitMutations(func(mutation *storekit.Mutation) { isFound = isFound || storewire.IsErasure(mutation.Subkey) }, batch.Slices...)
+	return isFound
+}
+
 // Expand replaces the erasures in batch by deletes, and keeps a backfill from undoing them. backend is a shard of store
 // that has committed exactly the generations before batch, and control is that of its state. A batch needs the call if it
 // has an erasure, or if DependsOnExclusions holds.
@@ -31,18 +36,18 @@ func Expand(
 	if err := applyExclusions(ctx, store, backend, control, batch); err != nil {
 		return fmt.Errorf("find the keys that were erased during the backfill: %w", err)
 	}
-	tracker := newRowTracker(store, batch)
-	if len(tracker.rowsByOwner) == 0 {
+	if !hasErasure(batch) {
 		return nil
 	}
-	if err := tracker.loadRows(ctx, backend, watchlist, batch); err != nil {
+	tracker := newRowTracker(store, watchlist, batch)
+	if err := tracker.loadRows(ctx, backend, batch); err != nil {
 		return fmt.Errorf("find the rows of erased keys: %w", err)
 	}
 	for index, slice := range batch.Slices {
 		var builder sliceBuilder
 		visitMutations(func(mutation *storekit.Mutation) {
 			if storewire.IsErasure(mutation.Subkey) {
-				tracker.deleteOwnedRows(string(mutation.Key), slice.Generation, &builder.live)
+				tracker.deleteOwnedRows(mutation.Key, slice.Generation, &builder.live)
 				return
 			}
 			tracker.recordWrite(mutation, slice.Generation, control.GetBackfillGeneration())

@@ -23,8 +23,15 @@ type engineBackend struct {
 	storekit.Backend
 	engine        mvcc.Engine
 	state         *genpinv1.ReplicaState
-	watchlist     erasure.Watchlist
+	watchedKeys   erasure.WatchedKeys
+	watchlist     *erasure.Watchlist
 	snapshotCount int
+}
+
+func newEngineBackend() *engineBackend {
+	b := &engineBackend{engine: mvcc.NewMemoryEngine(), state: &genpinv1.ReplicaState{}}
+	b.watchlist = erasure.NewWatchlist(&b.watchedKeys)
+	return b
 }
 
 type engineSnapshot struct {
@@ -108,7 +115,7 @@ func (b *engineBackend) expandAndCommit(t *testing.T, store genpinv1.Store, batc
 		}))
 	}
 	if needsExpansion {
-		require.NoError(t, erasure.Expand(t.Context(), store, b, &b.watchlist, b.state.Control, batch))
+		require.NoError(t, erasure.Expand(t.Context(), store, b, b.watchlist, b.state.Control, batch))
 	}
 	b.commitBatch(t, batch)
 }
@@ -124,7 +131,7 @@ func (b *engineBackend) requireNoEndedExclusions(t *testing.T) {
 }
 
 func (b *engineBackend) prepareErasure(t *testing.T, keys ...string) {
-	b.watchlist.AddKeys(keys, time.Time{})
+	b.watchlist.RequestScan(b.watchedKeys.AddKeys(keys, time.Time{}))
 	require.NoError(t, b.watchlist.Scan(func(visit func(*storekit.Mutation)) error {
 		exporter, err := b.engine.Export(0, b.state.Generation)
 		require.NoError(t, err)
@@ -279,7 +286,8 @@ func TestExpandedBatchesMatchTheModel(t *testing.T) {
 		if seed%4 == 0 {
 			m.store = genpinv1.Store_STORE_FEATURE
 		}
-		backend := &engineBackend{engine: mvcc.NewMemoryEngine(), state: &genpinv1.ReplicaState{}}
+		backend := newEngineBackend()
+		var now time.Time
 		for backend.state.Generation < 200 {
 			batch := &genpinv1.CommitBatch{AfterGeneration: backend.state.Generation, ThroughGeneration: backend.state.Generation}
 			expected := map[uint64]map[modelRow]modelValue{}
@@ -289,8 +297,10 @@ func TestExpandedBatchesMatchTheModel(t *testing.T) {
 				expected[batch.ThroughGeneration] = maps.Clone(m.rows)
 			}
 			if m.store == genpinv1.Store_STORE_GRAPH && seed%2 == 1 {
-				if m.random.IntN(4) == 0 {
-					backend.watchlist.ExpireKeys(time.Time{}.Add(time.Hour))
+				for range m.random.IntN(3) {
+					now = now.Add(time.Hour)
+					backend.watchedKeys.ExpireKeys(now)
+					backend.watchlist.ExpireRows()
 				}
 				backend.prepareErasure(t, "id0", "id1", "id2", fmt.Sprint("id", m.random.IntN(4)))
 			}
@@ -309,7 +319,7 @@ func TestExpandedBatchesMatchTheModel(t *testing.T) {
 }
 
 func TestPreparedErasureNeedsNoScan(t *testing.T) {
-	backend := &engineBackend{engine: mvcc.NewMemoryEngine(), state: &genpinv1.ReplicaState{}}
+	backend := newEngineBackend()
 	defer backend.engine.Close()
 	commitMutation := func(key, subkey string) {
 		mutation := &genpinv1.Mutation{Key: []byte(key), Subkey: []byte(subkey), Delete: subkey == storewire.ErasureSubkey}
@@ -319,7 +329,7 @@ func TestPreparedErasureNeedsNoScan(t *testing.T) {
 			AfterGeneration: generation - 1, ThroughGeneration: generation,
 			Slices: []*genpinv1.GenerationSlice{{Generation: generation, LiveMutations: list}},
 		}
-		require.NoError(t, erasure.Expand(t.Context(), genpinv1.Store_STORE_GRAPH, backend, &backend.watchlist, nil, batch))
+		require.NoError(t, erasure.Expand(t.Context(), genpinv1.Store_STORE_GRAPH, backend, backend.watchlist, nil, batch))
 		backend.commitBatch(t, batch)
 	}
 	commitMutation("id1", "owns\x00id0")

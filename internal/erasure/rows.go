@@ -3,7 +3,6 @@ package erasure
 import (
 	"bytes"
 	"context"
-	"iter"
 	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -55,34 +54,50 @@ type ownedRows struct {
 type rowTracker struct {
 	store genpinv1.Store
 	rows  map[rowKey]*trackedRow
-	// rowsByOwner has an entry for each erased key.
+	// rowsByOwner has an entry for each erased key, unless that is known to own no row.
 	rowsByOwner map[string]*ownedRows
+	// watchedRows is the result of Watchlist.listRows for a graph shard, and is otherwise empty but not nil.
+	watchedRows map[string][]rowKey
 }
 
-func newRowTracker(store genpinv1.Store, batch *genpinv1.CommitBatch) *rowTracker {
-	t := &rowTracker{store: store, rows: map[rowKey]*trackedRow{}, rowsByOwner: map[string]*ownedRows{}}
+func newRowTracker(store genpinv1.Store, watchlist *Watchlist, batch *genpinv1.CommitBatch) *rowTracker {
+	t := &rowTracker{store: store, rows: map[rowKey]*trackedRow{}, rowsByOwner: map[string]*ownedRows{}, watchedRows: map[string][]rowKey{}}
+	if store == genpinv1.Store_STORE_GRAPH {
+		t.watchedRows = watchlist.listRows(batch)
+	}
+	isWrittenOwner := map[string]bool{}
 	visitMutations(func(mutation *storekit.Mutation) {
 		if storewire.IsErasure(mutation.Subkey) {
-			t.rowsByOwner[string(mutation.Key)] = &ownedRows{}
+			return
+		}
+		t.trackRow(mutation)
+		for _, owner := range findOwners(store, mutation) {
+			isWrittenOwner[string(owner)] = true
+		}
+	}, batch.Slices...)
+	// Every graph shard gets every erasure, and most have no row of its key.
+	visitMutations(func(mutation *storekit.Mutation) {
+		key := mutation.Key
+		isWatched := t.watchedRows != nil && !hasOnlyOwnRows(store, key)
+		if storewire.IsErasure(mutation.Subkey) && (!isWatched || t.watchedRows[string(key)] != nil || isWrittenOwner[string(key)]) {
+			t.rowsByOwner[string(key)] = &ownedRows{}
 		}
 	}, batch.Slices...)
 	return t
 }
 
 // loadRows adds the versions that backend has before batch.
-func (t *rowTracker) loadRows(ctx context.Context, backend storekit.Backend, watchlist *Watchlist, batch *genpinv1.CommitBatch) error {
-	visitMutations(func(mutation *storekit.Mutation) {
-		if !storewire.IsErasure(mutation.Subkey) {
-			t.trackRow(mutation)
-		}
-	}, batch.Slices...)
-	if batch.AfterGeneration == 0 {
+//
+// A lookup shows neither a delete nor whether a backfill has written a row, so the tracker may misjudge whether a backfill's
+// mutation is skipped. That only causes the delete of an absent row, unless the row is a unique key, whose owner can change.
+func (t *rowTracker) loadRows(ctx context.Context, backend storekit.Backend, batch *genpinv1.CommitBatch) error {
+	switch {
+	case batch.AfterGeneration == 0:
 		return nil
+	case t.watchedRows == nil || t.hasBackfilledOwnedKey(batch):
+		return scanShard(ctx, backend, t.addStoredVersion)
 	}
-	if lookups, isComplete := t.planLookups(watchlist, batch); isComplete {
-		return readRows(ctx, backend, batch.AfterGeneration, lookups, t.addStoredVersion)
-	}
-	return scanShard(ctx, backend, t.addStoredVersion)
+	return readRows(ctx, backend, batch.AfterGeneration, t.iterateLookups, t.addStoredVersion)
 }
 
 func (t *rowTracker) addStoredVersion(version *storekit.Version) {
@@ -95,52 +110,41 @@ func (t *rowTracker) addStoredVersion(version *storekit.Version) {
 	}
 }
 
-// planLookups returns lookups that find the rows of the erased keys, if there are any such.
-//
-// A lookup shows neither a delete nor whether a backfill has written a row, so the tracker may misjudge whether a backfill's
-// mutation is skipped. That only causes the delete of an absent row, unless the row is a unique key, whose owner can change.
-func (t *rowTracker) planLookups(watchlist *Watchlist, batch *genpinv1.CommitBatch) (_ iter.Seq[storekit.Lookup], isComplete bool) {
-	var scannedKeys, nodeIDs []string
+// iterateLookups yields lookups that find the stored rows of the erased keys.
+func (t *rowTracker) iterateLookups(yield func(storekit.Lookup) bool) {
 	for key := range t.rowsByOwner {
-		if hasOnlyOwnRows(t.store, []byte(key)) {
-			scannedKeys = append(scannedKeys, key)
-		} else {
-			nodeIDs = append(nodeIDs, key)
+		if hasOnlyOwnRows(t.store, []byte(key)) && !yield(storekit.Lookup{Key: []byte(key), ScanLimit: lookupRowLimit}) {
+			return
 		}
-	}
-	rows, isComplete := watchlist.listRows(nodeIDs)
-	if !isComplete || len(nodeIDs) > 0 && t.hasBackfilledOwnedKey(rows, batch) {
-		return nil, false
-	}
-	return func(yield func(storekit.Lookup) bool) {
-		for _, key := range scannedKeys {
-			if !yield(storekit.Lookup{Key: []byte(key), ScanLimit: lookupRowLimit}) {
-				return
-			}
-		}
-		for _, row := range rows {
+		for _, row := range t.watchedRows[key] {
 			if !yield(storekit.Lookup{Key: []byte(row.key), Subkeys: [][]byte{[]byte(row.subkey)}}) {
 				return
 			}
 		}
-	}, true
+	}
 }
 
 // hasBackfilledOwnedKey reports whether a backfill in batch writes a unique key that is in watchedRows, or that batch gives
 // to an erased entity.
-func (t *rowTracker) hasBackfilledOwnedKey(watchedRows []rowKey, batch *genpinv1.CommitBatch) (isFound bool) {
+func (t *rowTracker) hasBackfilledOwnedKey(batch *genpinv1.CommitBatch) (isFound bool) {
 	isBackfilled := map[rowKey]bool{}
 	visitMutations(func(mutation *storekit.Mutation) {
-		if mutation.Backfill && schema.IsKeySubkey(mutation.Subkey) {
+		if mutation.Backfill && !hasOnlyOwnRows(t.store, mutation.Key) && schema.IsKeySubkey(mutation.Subkey) {
 			isBackfilled[rowKey{string(mutation.Key), string(mutation.Subkey)}] = true
 		}
 	}, batch.Slices...)
+	if len(isBackfilled) == 0 {
+		return false
+	}
 	visitMutations(func(mutation *storekit.Mutation) {
 		if isBackfilled[rowKey{string(mutation.Key), string(mutation.Subkey)}] && t.findErasedOwners(mutation)[0] != nil {
 			isFound = true
 		}
 	}, batch.Slices...)
-	return isFound || slices.ContainsFunc(watchedRows, func(row rowKey) bool { return isBackfilled[row] })
+	for _, rows := range t.watchedRows {
+		isFound = isFound || slices.ContainsFunc(rows, func(row rowKey) bool { return isBackfilled[row] })
+	}
+	return isFound
 }
 
 // findErasedOwners returns the rows of each erased key that owns the row which mutation writes. Nil elements come last.
@@ -185,8 +189,11 @@ func (t *rowTracker) recordWrite(mutation *storekit.Mutation, generation, backfi
 }
 
 // deleteOwnedRows adds to output the deletes that an erasure of key at generation stands for.
-func (t *rowTracker) deleteOwnedRows(key string, generation uint64, output *mutationList) {
-	owned := t.rowsByOwner[key]
+func (t *rowTracker) deleteOwnedRows(key []byte, generation uint64, output *mutationList) {
+	owned := t.rowsByOwner[string(key)]
+	if owned == nil {
+		return
+	}
 	output.moveFrom(&owned.deletes)
 	for _, row := range owned.tracked {
 		if slices.Contains(row.owners[:], owned) {

@@ -2,6 +2,7 @@ package erasure_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,9 +11,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/erasure"
 	"github.com/bilmora/genpin/internal/format"
-	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/storewire"
-	"github.com/bilmora/genpin/storekit"
 )
 
 // newErasureBatch returns generationCount generations after afterGeneration, each of which erases keyCount new keys.
@@ -39,7 +38,7 @@ func TestCommitSizeDuringBackfillIsBounded(t *testing.T) {
 		maxExclusionBytes = 40
 	)
 	for formatVersion, maxExclusionCount := range map[uint32]int{format.V4: earlierCount + laterCount, format.V5: laterCount} {
-		backend := &engineBackend{engine: mvcc.NewMemoryEngine(), state: &genpinv1.ReplicaState{}}
+		backend := newEngineBackend()
 		begin := newErasureBatch(0, 1, 0)
 		begin.Slices[0].Control = &genpinv1.StoreControl{BackfillGeneration: 1, FormatVersion: formatVersion}
 		later := newErasureBatch(2, laterCount, 1)
@@ -51,17 +50,33 @@ func TestCommitSizeDuringBackfillIsBounded(t *testing.T) {
 	}
 }
 
-func TestWatchlistForgetsKeysThatAreNotNamedAgain(t *testing.T) {
-	var watchlist erasure.Watchlist
+func TestWatchedKeysExpireUnlessTheyAreNamedAgain(t *testing.T) {
+	var keys erasure.WatchedKeys
 	var now time.Time
-	watchlist.AddKeys([]string{"ann", "bob"}, now)
-	require.NoError(t, watchlist.Scan(func(func(*storekit.Mutation)) error { return nil }))
+	require.EqualValues(t, 2, keys.AddKeys([]string{"ann", "bob"}, now))
 	for range 4 {
 		now = now.Add(time.Minute)
-		watchlist.ExpireKeys(now)
-		isNew, isScanning := watchlist.AddKeys([]string{"ann"}, now)
-		require.False(t, isNew || isScanning)
+		keys.ExpireKeys(now)
+		require.EqualValues(t, 1, keys.AddKeys([]string{"ann"}, now))
 	}
-	isNew, _ := watchlist.AddKeys([]string{"bob"}, now)
-	require.True(t, isNew)
+	require.EqualValues(t, 3, keys.AddKeys([]string{"bob"}, now))
+}
+
+func TestPreparedKeysWithoutRowsCostAShardNoMemory(t *testing.T) {
+	const keyCount = 10_000
+	backend := newEngineBackend()
+	defer backend.engine.Close()
+	backend.expandAndCommit(t, genpinv1.Store_STORE_GRAPH, newErasureBatch(0, 1, 0))
+	var keys []string
+	for index := range keyCount {
+		keys = append(keys, fmt.Sprint("2-", index))
+	}
+	backend.prepareErasure(t, keys...)
+	original := newErasureBatch(1, 1, keyCount)
+	allocationCount := testing.AllocsPerRun(1, func() {
+		batch := &genpinv1.CommitBatch{AfterGeneration: 1, ThroughGeneration: 2, Slices: slices.Clone(original.Slices)}
+		require.NoError(t, erasure.Expand(t.Context(), genpinv1.Store_STORE_GRAPH, backend, backend.watchlist, nil, batch))
+	})
+	require.Less(t, int(allocationCount), keyCount/100)
+	require.Zero(t, backend.snapshotCount)
 }

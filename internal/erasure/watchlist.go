@@ -1,175 +1,112 @@
 package erasure
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/storekit"
 )
 
-const (
-	// A Watchlist keeps a key for one to two times watchTimeout after the last call of AddKeys that names it.
-	watchTimeout = time.Minute
-	// keysPerLock bounds for how long a call of AddKeys delays a commit.
-	keysPerLock = 1024
-)
-
-// Watchlist has the rows of one graph shard that belong to keys which are about to be erased, so that Expand needs no scan.
-// It is safe for concurrent use. The zero value is empty.
+// Watchlist has the rows of one graph shard that belong to WatchedKeys, so that Expand needs no scan. A key without rows
+// costs it nothing. It is safe for concurrent use.
 //
-// Invariant: a complete watch has every committed row that its key owns, and perhaps others. The rows of the commits
-// before AddKeys come from a scan that begins afterwards, and those of the later ones from ObserveBatch.
+// Invariant: for each watched key with a sequence number up to completeSequence, it has every committed row that the key
+// owns, and perhaps others. The rows of the commits before AddKeys come from a scan that begins afterwards, and those of
+// the later ones from ObserveBatch.
 type Watchlist struct {
-	// isUsed spares the commits the mutex while there is no watch.
-	isUsed atomic.Bool
+	keys *WatchedKeys
 
-	mutex sync.Mutex
-	// recent has the keys that were named since rotationTime, and older those of the period before.
-	recent, older map[string]*watch
-	rotationTime  time.Time
-	// queued is nil unless a watch waits for the next call of Scan.
-	queued *watchScan
+	mutex       sync.Mutex
+	rowsByOwner map[string]map[rowKey]struct{}
+	// A scan was requested for requestedSequence, has ended for endedSequence, and has succeeded for completeSequence.
+	requestedSequence, endedSequence, completeSequence uint64
 }
 
-type scanState int
-
-const (
-	scanPending scanState = iota
-	scanComplete
-	scanFailed
-)
-
-// watchScan is one call of Watchlist.Scan.
-type watchScan struct {
-	state scanState
-	// watches is nil once the scan has begun.
-	watches map[string]*watch
+// NewWatchlist returns a Watchlist that has scanned for none of keys.
+func NewWatchlist(keys *WatchedKeys) *Watchlist {
+	return &Watchlist{keys: keys, rowsByOwner: map[string]map[rowKey]struct{}{}}
 }
 
-type watch struct {
-	scan *watchScan
-	// rows is nil while it is empty.
-	rows map[rowKey]struct{}
-}
-
-// AddKeys watches keys. isNew says that Scan must be called, and isScanning that a call of it has yet to end.
-func (w *Watchlist) AddKeys(keys []string, now time.Time) (isNew, isScanning bool) {
-	for part := range slices.Chunk(keys, keysPerLock) {
-		w.mutex.Lock()
-		if !w.isUsed.Swap(true) {
-			w.recent = map[string]*watch{}
-			w.rotationTime = now
-		}
-		for _, key := range part {
-			found := w.findWatch([]byte(key))
-			if found == nil {
-				found = w.queueWatch(key)
-				isNew = true
-			}
-			w.recent[key] = found
-			isScanning = isScanning || found.scan.state == scanPending
-		}
-		w.mutex.Unlock()
-	}
-	return isNew, isScanning
-}
-
-func (w *Watchlist) findWatch(key []byte) *watch {
-	return cmp.Or(w.recent[string(key)], w.older[string(key)])
-}
-
-func (w *Watchlist) queueWatch(key string) *watch {
-	if w.queued == nil {
-		w.queued = &watchScan{watches: map[string]*watch{}}
-	}
-	queued := &watch{scan: w.queued}
-	w.queued.watches[key] = queued
-	return queued
-}
-
-// Scan completes all queued watches with one call of visitShard, which must visit the rows of a new snapshot.
-func (w *Watchlist) Scan(visitShard func(visit func(*storekit.Mutation)) error) error {
-	w.mutex.Lock()
-	scan := w.queued
-	w.queued = nil
-	w.mutex.Unlock()
-	if scan == nil {
-		return nil
-	}
-	scanned := scan.watches
-	scan.watches = nil
-	err := visitShard(func(row *storekit.Mutation) {
-		for _, owner := range findOwners(genpinv1.Store_STORE_GRAPH, row) {
-			if found := scanned[string(owner)]; found != nil {
-				w.mutex.Lock()
-				found.addRow(row)
-				w.mutex.Unlock()
-			}
-		}
-	})
+// RequestScan takes a result of WatchedKeys.AddKeys. isNew says that Scan must be called, and isScanning that a call of it
+// has yet to end.
+func (w *Watchlist) RequestScan(sequence uint64) (isNew, isScanning bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	scan.state = scanComplete
-	if err != nil {
-		scan.state = scanFailed
+	isNew = sequence > max(w.requestedSequence, w.endedSequence)
+	w.requestedSequence = max(w.requestedSequence, sequence)
+	return isNew, sequence > w.endedSequence
+}
+
+// Scan serves all requests with one call of visitShard, which must visit the rows of a new snapshot. Calls must not be concurrent.
+func (w *Watchlist) Scan(visitShard func(visit func(*storekit.Mutation)) error) error {
+	w.mutex.Lock()
+	isRequested := w.requestedSequence > w.endedSequence
+	w.mutex.Unlock()
+	if !isRequested {
+		return nil
+	}
+	sequence := w.keys.getLastSequence()
+	err := visitShard(w.observeRow)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.endedSequence = sequence
+	if err == nil {
+		w.completeSequence = sequence
 	}
 	return err
 }
 
-func (w *watch) addRow(row *storekit.Mutation) {
-	if w.rows == nil {
-		w.rows = map[rowKey]struct{}{}
-	}
-	w.rows[rowKey{string(row.Key), string(row.Subkey)}] = struct{}{}
-}
-
 // ObserveBatch must follow each commit, before the next call of Expand.
 func (w *Watchlist) ObserveBatch(batch *genpinv1.CommitBatch) {
-	if !w.isUsed.Load() {
-		return
+	if w.keys.isUsed.Load() {
+		visitMutations(w.observeRow, batch.Slices...)
 	}
+}
+
+func (w *Watchlist) observeRow(row *storekit.Mutation) {
+	w.keys.mutex.RLock()
+	defer w.keys.mutex.RUnlock()
+	for _, owner := range findOwners(genpinv1.Store_STORE_GRAPH, row) {
+		if w.keys.findSequenceLocked(owner) == 0 {
+			continue
+		}
+		w.mutex.Lock()
+		if w.rowsByOwner[string(owner)] == nil {
+			w.rowsByOwner[string(owner)] = map[rowKey]struct{}{}
+		}
+		w.rowsByOwner[string(owner)][rowKey{string(row.Key), string(row.Subkey)}] = struct{}{}
+		w.mutex.Unlock()
+	}
+}
+
+// ExpireRows forgets the rows of the keys that are no longer watched.
+func (w *Watchlist) ExpireRows() {
+	w.keys.mutex.RLock()
+	defer w.keys.mutex.RUnlock()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	maps.DeleteFunc(w.rowsByOwner, func(owner string, _ map[rowKey]struct{}) bool { return w.keys.findSequenceLocked([]byte(owner)) == 0 })
+}
+
+// listRows returns the rows of each node that batch erases and that has any, or nil unless it knows them for all those nodes.
+func (w *Watchlist) listRows(batch *genpinv1.CommitBatch) map[string][]rowKey {
+	w.keys.mutex.RLock()
+	defer w.keys.mutex.RUnlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	rowsByNode := map[string][]rowKey{}
 	visitMutations(func(mutation *storekit.Mutation) {
-		for _, owner := range findOwners(genpinv1.Store_STORE_GRAPH, mutation) {
-			if found := w.findWatch(owner); found != nil {
-				found.addRow(mutation)
-			}
+		if rowsByNode == nil || !storewire.IsErasure(mutation.Subkey) || storewire.IsExclusionKey(mutation.Key) {
+			return
+		}
+		if sequence := w.keys.findSequenceLocked(mutation.Key); sequence == 0 || sequence > w.completeSequence {
+			rowsByNode = nil
+		} else if rows := w.rowsByOwner[string(mutation.Key)]; rows != nil && rowsByNode[string(mutation.Key)] == nil {
+			rowsByNode[string(mutation.Key)] = slices.Collect(maps.Keys(rows))
 		}
 	}, batch.Slices...)
-}
-
-// ExpireKeys ends the watches that nobody has asked for lately, in constant time.
-func (w *Watchlist) ExpireKeys(now time.Time) {
-	if !w.isUsed.Load() {
-		return
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if now.Sub(w.rotationTime) <= watchTimeout {
-		return
-	}
-	w.older = w.recent
-	w.recent = map[string]*watch{}
-	w.rotationTime = now
-	w.isUsed.Store(len(w.older) > 0)
-}
-
-// listRows returns the rows of keys, and whether all of those have a complete watch.
-func (w *Watchlist) listRows(keys []string) (rows []rowKey, isComplete bool) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for _, key := range keys {
-		found := w.findWatch([]byte(key))
-		if found == nil || found.scan.state != scanComplete {
-			return nil, false
-		}
-		rows = slices.AppendSeq(rows, maps.Keys(found.rows))
-	}
-	return rows, true
+	return rowsByNode
 }

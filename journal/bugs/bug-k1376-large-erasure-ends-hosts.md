@@ -9,7 +9,8 @@ A batch above 64 MiB is now logged as fragments, and replay applies it only with
 The `postgres` engine had the same limit in its statements, and now divides them at 16 MiB. Admission counts the size after the expansion. The expansion keeps
 the deletes encoded, without an object for each row, and a repeated erasure of one entity no longer visits its rows again.
 
-The deletes are still one generation, so the pause and the memory grow with the entity. A host of `d64f3d93` in this state applied the erasure 22 s after its start with the new binary.
+The deletes are still one generation, so the pause and the memory grow with the entity: for these 1.1 GB of keys the host took 6.3 GiB with `disk`, and 8 GiB with `memory` and `postgres`.
+A host that was killed between two fragments applied the erasure after its restart. A host of `d64f3d93` in this state applied the erasure 22 s after its start with the new binary.
 Tests: `TestLargeBatchIsLoggedInBoundedRecordsAndCommittedByTheLast` and `TestLargeCommitTakesSeveralStatements`.
 
 **K1396.** If the database's connections became silent during the scan for an erased entity, the host waited for ever, and nothing was published.

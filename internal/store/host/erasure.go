@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"runtime"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -49,6 +50,14 @@ func (f *follower) expandErasures(ctx context.Context, batches []shardBatch) (ad
 	return max(addedBytes, 0), err
 }
 
+func (h *Host) expireWatchedKeys() {
+	if h.environment.WatchedKeys.ExpireKeys(time.Now()) {
+		for _, held := range h.shards.Load().listShards() {
+			held.GetWatchlist().ExpireRows()
+		}
+	}
+}
+
 // erasureService implements ErasureService.
 type erasureService struct {
 	genpinv1.UnimplementedErasureServiceServer
@@ -59,8 +68,12 @@ func (s *erasureService) PrepareErasure(
 	_ context.Context, request *genpinv1.PrepareErasureRequest,
 ) (*genpinv1.PrepareErasureResponse, error) {
 	response := &genpinv1.PrepareErasureResponse{}
+	if s.host.store != genpinv1.Store_STORE_GRAPH {
+		return response, nil
+	}
+	sequence := s.host.environment.WatchedKeys.AddKeys(request.EntityIds, time.Now())
 	for _, held := range s.host.listShards() {
-		if s.host.store == genpinv1.Store_STORE_GRAPH && held.PrepareErasure(request.EntityIds) {
+		if held.PrepareErasure(sequence) {
 			response.IsScanning = true
 		}
 	}

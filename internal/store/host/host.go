@@ -233,6 +233,7 @@ func computeDurableGeneration(shards []*heldShard) uint64 {
 func (h *Host) handleTick() {
 	h.reporter.handleTick()
 	h.scheduler.handleTick()
+	h.expireWatchedKeys()
 	if h.hasSplitWork() {
 		wait.Notify(h.splitTicked)
 	}

@@ -49,7 +49,6 @@ func (s *Shard) getErasureTiming() erasure.Timing {
 // UpdateErasure notices a new round, and passes it to the backend after the fraction delayFraction of the hosts' delay.
 // It does not block. Calls must not be concurrent.
 func (s *Shard) UpdateErasure(delayFraction float64) {
-	s.GetWatchlist().ExpireKeys(time.Now())
 	current := s.GetView()
 	generation := current.Control.GetErasureGeneration()
 	directive := s.GetDirective(current.HistoryId)

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/erasure"
@@ -33,16 +32,16 @@ func (b timeoutBackend) Lookup(ctx context.Context, lookups []storekit.Lookup, r
 	return b.Backend.Lookup(ctx, lookups, results)
 }
 
-// PrepareErasure starts to find the rows of keys in a graph shard, and reports whether that is still in progress. It does
-// not block. A host scans one shard at a time, for all keys that are waiting.
-func (s *Shard) PrepareErasure(keys []string) (isScanning bool) {
+// PrepareErasure starts to find the rows of the watched keys through sequence in a graph shard, and reports whether that is
+// still in progress. It does not block. A host scans one shard at a time, for all keys that are waiting.
+func (s *Shard) PrepareErasure(sequence uint64) (isScanning bool) {
 	// The view is at least as new as the watchlist, and the result of a scan for a replaced watchlist is never used.
 	watchlist := s.GetWatchlist()
 	lifetime := s.GetView().Lifetime
 	if lifetime == nil {
 		return false
 	}
-	isNew, isScanning := watchlist.AddKeys(keys, time.Now())
+	isNew, isScanning := watchlist.RequestScan(sequence)
 	if !isNew {
 		return isScanning
 	}

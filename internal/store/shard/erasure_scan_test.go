@@ -35,7 +35,7 @@ func TestErasureTimesOutOnASilentBackend(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			s := &Shard{Identity: &genpinv1.ShardIdentity{Store: store}, Backend: silentBackend{}}
 			s.view.Store(&View{ReplicaState: &genpinv1.ReplicaState{Generation: 1}})
-			s.erasure.watchlist.Store(&erasure.Watchlist{})
+			s.erasure.watchlist.Store(erasure.NewWatchlist(&erasure.WatchedKeys{}))
 			startTime := time.Now()
 			require.Error(t, s.ExpandErasures(t.Context(), &genpinv1.CommitBatch{
 				AfterGeneration: 1, ThroughGeneration: 2, Slices: []*genpinv1.GenerationSlice{{Generation: 2, LiveMutations: list}},

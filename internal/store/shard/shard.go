@@ -44,6 +44,8 @@ type Environment struct {
 	RestorePermits *semaphore.Weighted
 	// Restores counts by source, and Backups by result.
 	Restores, Backups *prometheus.CounterVec
+	// WatchedKeys are about to be erased.
+	WatchedKeys erasure.WatchedKeys
 
 	erasureScanMutex wait.Mutex
 	// archive belongs to the caller of UpdateBackups.
@@ -110,7 +112,7 @@ func New(environment *Environment, identity *genpinv1.ShardIdentity, backend sto
 	}
 	s.view.Store(&View{ReplicaState: &genpinv1.ReplicaState{}})
 	s.directive.Store(&genpinv1.ReplicaDirective{})
-	s.erasure.watchlist.Store(&erasure.Watchlist{})
+	s.erasure.watchlist.Store(erasure.NewWatchlist(&environment.WatchedKeys))
 	s.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
 	return s
 }
@@ -138,7 +140,7 @@ func (s *Shard) stopServing() {
 	s.phase.Store(int32(genpinv1.ReplicaPhase_REPLICA_PHASE_RESTORING))
 	s.view.Store(&View{ReplicaState: &genpinv1.ReplicaState{}})
 	s.erasure.collectedGeneration.Store(0)
-	s.erasure.watchlist.Store(&erasure.Watchlist{})
+	s.erasure.watchlist.Store(erasure.NewWatchlist(&s.environment.WatchedKeys))
 	s.endLifetime()
 	s.environment.HandleChange()
 }
