@@ -19,10 +19,10 @@ The backup location is the one place that set 0 needs after every cold start any
 
 ## Design
 
-- Each node of set 0 writes every committed view to `CLUSTER/outbox/HISTORY/members/INDEX-VERSION`. Older releases ignore those objects, so no format version is needed. A group that has never changed has none.
+- Each node of set 0 writes every view, also the first, to `CLUSTER/outbox/HISTORY/members/INDEX-VERSION`. Older releases ignore those objects, so no format version is needed.
 - A recovery that is a cold start writes nothing until its process has confirmed its views. A restart beside a serving majority does not wait.
-- Set 0 confirms by the record. An unmarked location counts, because a new cluster has one. If the location fails, any coordinator counts, so that status can name the cause as before.
-- The other groups confirm by a confirmed node of set 0, or by the record in a marked location. A node of an older release counts as confirmed.
+- Set 0 confirms by the record. An unmarked location counts, because a new cluster has one. If the location fails or lacks the view, any coordinator counts, so that status can name the cause as before.
+- The other groups confirm by a confirmed node of set 0, or by the record, if that has their view. A node of an older release counts as confirmed.
 
 The record is written after the commit, so a witness can be outdated. Two more checks then keep the member from exposing anything:
 

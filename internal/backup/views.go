@@ -13,8 +13,9 @@ import (
 	"github.com/bilmora/genpin/internal/membership/membershippb"
 )
 
-// The object CLUSTER/outbox/HISTORY/members/INDEX-VERSION has a committed view, followed by its CRC-32. INDEX is that
+// The object CLUSTER/outbox/HISTORY/members/INDEX-VERSION has a view, followed by its CRC-32. INDEX is that
 // in membership.Cluster.ListViews. The version is in the key, so that a late writer cannot replace a newer view.
+// Version 1 shows that the group exists, to nodes whose cluster file lists other founders.
 const (
 	viewsName     = "members/"
 	viewKeyFormat = viewsName + "%d-%020d"
@@ -28,9 +29,9 @@ func NewViewRecord(config *cluster.Config) ViewRecord {
 	return ViewRecord{config.BackupURL, config.ClusterID}
 }
 
-// WriteViews writes each committed view unless its object is intact, and then removes the older versions.
-func (r ViewRecord) WriteViews(ctx context.Context, members membership.Cluster) error {
-	h, err := OpenHistory(ctx, r.bucketURL, r.clusterID, members.GetHistoryID())
+// WriteViews writes each view unless its object is intact, and then removes the older versions.
+func (r ViewRecord) WriteViews(ctx context.Context, historyID uint64, members membership.Cluster) error {
+	h, err := OpenHistory(ctx, r.bucketURL, r.clusterID, historyID)
 	if err != nil {
 		return err
 	}
@@ -40,9 +41,6 @@ func (r ViewRecord) WriteViews(ctx context.Context, members membership.Cluster) 
 		return err
 	}
 	for index, view := range members.ListViews() {
-		if view.IsInitial() {
-			continue
-		}
 		key := h.getRecordKey(fmt.Sprintf(viewKeyFormat, index, view.GetVersion()))
 		if err := h.storeView(ctx, key, view); err != nil {
 			return err
@@ -60,7 +58,7 @@ func (r ViewRecord) WriteViews(ctx context.Context, members membership.Cluster) 
 }
 
 func (h *History) storeView(ctx context.Context, key string, view membership.View) error {
-	if stored, err := h.readObject(ctx, key); err == nil && !decodeView(stored).IsInitial() {
+	if stored, err := h.readObject(ctx, key); err == nil && decodeView(stored).GetVersion() != 0 {
 		return nil
 	}
 	data, err := view.Encode().MarshalVT()
@@ -98,7 +96,7 @@ func (r ViewRecord) ReadViews(ctx context.Context) (views map[int]membership.Vie
 		if err != nil {
 			return nil, false, err
 		}
-		if view := decodeView(data); !view.IsInitial() {
+		if view := decodeView(data); view.GetVersion() != 0 {
 			views[index] = view
 		}
 	}

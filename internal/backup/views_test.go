@@ -19,26 +19,25 @@ func TestNewestIntactViewIsRead(t *testing.T) {
 				Version: version, HistoryId: 1, Members: []*membershippb.MembershipMember{{Id: 1, Name: "a"}},
 			})
 			require.NoError(t, err)
-			return record.WriteViews(ctx, membership.Cluster{OutboxSets: []membership.View{view}})
+			return record.WriteViews(ctx, 1, membership.Cluster{Coordinators: view})
 		}
 		requireVersion := func(expected uint64, expectsMarker bool) {
 			t.Helper()
 			views, isMarked, err := record.ReadViews(ctx)
 			require.NoError(t, err)
 			require.Equal(t, expectsMarker, isMarked)
-			require.Zero(t, views[0])
-			require.Equal(t, expected, views[1].GetVersion())
+			require.Equal(t, expected, views[0].GetVersion())
 		}
 		require.ErrorIs(t, storeVersion(2), ErrUnmarked)
 		requireVersion(0, false)
 
 		history := openMarkedHistory(t, bucketURL, 1)
-		for _, version := range []uint64{2, 10, 9} {
+		for _, version := range []uint64{1, 10, 9} {
 			require.NoError(t, storeVersion(version))
 		}
 		requireVersion(10, true)
 
-		require.NoError(t, history.writeBytes(ctx, history.getRecordKey(fmt.Sprintf(viewKeyFormat, 1, 10)), []byte("damaged")))
+		require.NoError(t, history.writeBytes(ctx, history.getRecordKey(fmt.Sprintf(viewKeyFormat, 0, 10)), []byte("damaged")))
 		requireVersion(9, true)
 		require.NoError(t, storeVersion(10))
 		requireVersion(10, true)

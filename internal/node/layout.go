@@ -68,9 +68,9 @@ func describeMembers(groups ...[]*cluster.Node) string {
 	return description
 }
 
-// checkLayout refuses a caller whose layoutHeader differs from the node's. Clients send none. The files' lists of
+// listLayoutDifferences compares a caller's layoutHeader with the node's. Clients send none. The files' lists of
 // members count only if comparesMembers is set, and only until the group has committed a view, which replaces them.
-func (n *Node) checkLayout(callerName, encoded string, comparesMembers bool) error {
+func (n *Node) listLayoutDifferences(encoded string, comparesMembers bool) (differences []string) {
 	if encoded == "" || encoded == n.encodedLayout {
 		return nil
 	}
@@ -83,19 +83,24 @@ func (n *Node) checkLayout(callerName, encoded string, comparesMembers bool) err
 		expected.Del(outboxMembersKey)
 	}
 	found, _ := url.ParseQuery(encoded) // A malformed setting is left out, and so differs.
-	var differences []string
 	for _, key := range slices.Sorted(maps.Keys(expected)) {
 		if found.Get(key) != expected.Get(key) {
 			differences = append(differences, fmt.Sprintf("%s is %.256q, expected %q", key, found.Get(key), expected.Get(key)))
 		}
 	}
-	if len(differences) == 0 {
-		return nil
-	}
 	if slices.ContainsFunc([]string{coordinatorsKey, outboxMembersKey}, func(key string) bool {
 		return expected.Has(key) && found.Get(key) != expected.Get(key)
 	}) {
 		differences = append(differences, "only genpin member changes the members")
+	}
+	return differences
+}
+
+// checkLayout refuses a caller for which listLayoutDifferences finds any.
+func (n *Node) checkLayout(callerName, encoded string, comparesMembers bool) error {
+	differences := n.listLayoutDifferences(encoded, comparesMembers)
+	if len(differences) == 0 {
+		return nil
 	}
 	caller := "the caller"
 	if callerName != "" {

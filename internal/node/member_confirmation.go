@@ -2,9 +2,12 @@ package node
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/wait"
@@ -48,15 +51,21 @@ func (n *Node) confirmViews(ctx context.Context) {
 		}
 	}
 	var hasRecordFailed atomic.Bool
+	foundersLog := rate.Sometimes{Interval: time.Minute}
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	reading.Go(func() {
 		repeatUntilConfirmed(recordRetryInterval, func(ctx context.Context) bool {
-			isMarked, err := n.MergeRecordedViews(ctx)
-			// Set 0 founds a new cluster in an unmarked location.
-			isRead := err == nil && (isMarked || n.isInOutboxSetZero())
-			hasRecordFailed.Store(!isRead)
-			return isRead
+			err := n.confirmByRecord(ctx)
+			hasOtherFounders := errors.Is(err, errOtherFounders)
+			if hasOtherFounders {
+				foundersLog.Do(func() {
+					n.Logger.Warn("this node founds no group, and waits for `genpin member replace`. If the cluster is lost, "+
+						"put a new cluster_id in the cluster file, and run `genpin restore`", "cause", err)
+				})
+			}
+			hasRecordFailed.Store(err != nil && !hasOtherFounders)
+			return err == nil
 		})
 	})
 	repeatUntilConfirmed(confirmationInterval, func(ctx context.Context) bool {

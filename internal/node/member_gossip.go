@@ -48,30 +48,46 @@ func (d *Dialer) followView(ctx context.Context, viewIndex int) {
 			if failureCount++; hasChanged || err != nil && failureCount < len(peers) {
 				continue
 			}
+			if err != nil {
+				d.hasMissedGroup.Store(true)
+			}
 		}
 		failureCount = 0
 		_ = wait.Receive(ctx, due)
 	}
 }
 
-// fetchViewsFromHosts asks one random store host of the cluster file a second while this node does not serve. The members
-// that it knows may all have been replaced, whether they answer or not. An outbox node or coordinator does not ask: it
-// may be founding a new cluster, and the host have a disk of the previous one.
-func (n *Node) fetchViewsFromHosts(ctx context.Context) {
-	hosts := slices.DeleteFunc(n.Config.ListNodes(), func(spec *cluster.Node) bool {
-		return spec.Role != cluster.RoleStore || spec.Name == n.Name
-	})
-	if len(hosts) == 0 || n.isRaftMember() {
+// fetchViewsFromFileNodes asks one random node of the cluster file a second while this node does not serve, or reaches
+// no member of some group. Those that it knows may all have been replaced, whether they answer or not. Outbox set 0 does not ask: it may be founding a
+// new cluster, and the other node have a disk of the previous one.
+func (n *Node) fetchViewsFromFileNodes(ctx context.Context) {
+	others := slices.DeleteFunc(n.Config.ListNodes(), func(spec *cluster.Node) bool { return spec.Name == n.Name })
+	if len(others) == 0 || n.isInOutboxSetZero() {
 		return
 	}
 	for wait.SleepAligned(ctx, viewWaitDuration/2) == nil {
-		if n.IsServing() {
+		if !n.hasMissedGroup.Swap(false) && n.IsServing() {
 			continue
 		}
+		name := others[rand.IntN(len(others))].Name
 		callContext, cancel := context.WithTimeout(ctx, memberCallTimeout)
-		_ = n.ExchangeViews(callContext, hosts[rand.IntN(len(hosts))].Name) // The next iteration repeats a failed call.
+		// The next iteration repeats a failed call.
+		if !n.isRaftMember() || n.hasObservedHistory(callContext, name) {
+			_ = n.ExchangeViews(callContext, name)
+		}
 		cancel()
 	}
+}
+
+// hasObservedHistory reports whether the named node has seen a running cluster since its start. Its views are then those
+// of that cluster. A Raft member needs that, because set 0 would adopt the views of a previous one from it.
+func (n *Node) hasObservedHistory(ctx context.Context, name string) bool {
+	service, err := n.dialMembership(name)
+	if err != nil {
+		return false
+	}
+	response, _ := service.ExchangeViews(ctx, &membershippb.ExchangeViewsRequest{Versions: n.GetMembers().ListVersions()})
+	return response.GetHistoryId() != 0
 }
 
 // isRaftMember reports whether this process is an outbox node or a coordinator.
@@ -133,6 +149,6 @@ func (n *Node) maintainViews(ctx context.Context) {
 	if n.viewRecord != nil && n.isInOutboxSetZero() {
 		tasks.Go(func() { n.recordViews(ctx) })
 	}
-	tasks.Go(func() { n.fetchViewsFromHosts(ctx) })
+	tasks.Go(func() { n.fetchViewsFromFileNodes(ctx) })
 	n.followViews(ctx)
 }

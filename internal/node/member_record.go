@@ -1,7 +1,11 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"slices"
 	"time"
 
 	"github.com/bilmora/genpin/internal/membership"
@@ -12,53 +16,77 @@ const (
 	// recordCheckInterval separates the checks of the recorded views, which restore them in a location that was marked anew.
 	recordCheckInterval = 30 * time.Second
 	recordRetryInterval = time.Second
-	recordTimeout       = 10 * time.Second
+	// quickRecordAttemptCount attempts follow each other at once, because a new cluster writes its marker meanwhile.
+	quickRecordAttemptCount = 5
+	recordTimeout           = 10 * time.Second
 )
 
-// ViewRecord is the copy of the committed views that outlasts the nodes' disks. backup.ViewRecord implements it.
+// ViewRecord is the copy of the views that outlasts the nodes' disks. backup.ViewRecord implements it.
 type ViewRecord interface {
 	// ReadViews returns the views by their index in membership.Cluster.ListViews, and whether the cluster has a marker.
 	ReadViews(context.Context) (_ map[int]membership.View, isMarked bool, _ error)
-	WriteViews(context.Context, membership.Cluster) error
+	WriteViews(_ context.Context, historyID uint64, _ membership.Cluster) error
 }
 
-// MergeRecordedViews adopts the views that outbox set 0 has recorded in the backup location. isMarked is false if that has no
-// history of the cluster.
-func (n *Node) MergeRecordedViews(ctx context.Context) (isMarked bool, _ error) {
+// errOtherFounders reports a cluster file that lists the successors of a group's members.
+var errOtherFounders = errors.New("the cluster file has other members than the cluster")
+
+// MergeRecordedViews adopts the committed views that outbox set 0 has recorded in the backup location.
+func (n *Node) MergeRecordedViews(ctx context.Context) error {
+	_, _, err := n.readRecordedViews(ctx)
+	return err
+}
+
+func (n *Node) readRecordedViews(ctx context.Context) (_ map[int]membership.View, isMarked bool, _ error) {
 	if n.viewRecord == nil {
-		return false, nil
+		return nil, false, nil
 	}
 	views, isMarked, err := n.viewRecord.ReadViews(ctx)
 	for index, view := range views {
 		n.mergeView(index, view)
 	}
-	return isMarked, err
+	return views, isMarked, err
 }
 
-// recordViews keeps the committed views in the backup location, until ctx ends.
+// confirmByRecord returns nil if the record confirms this node's views.
+func (n *Node) confirmByRecord(ctx context.Context) error {
+	recorded, isMarked, err := n.readRecordedViews(ctx)
+	if err != nil {
+		return err
+	}
+	// Set 0 founds a new cluster in an unmarked location.
+	if _, exists := recorded[n.getViewIndex()]; !exists && (isMarked || !n.isInOutboxSetZero()) {
+		return errors.New("backup_url has no view of this group")
+	}
+	for index, view := range n.GetMembers().ListViews() {
+		if other, exists := recorded[index]; exists && view.IsInitial() && !slices.Equal(view.ListFounders(), other.ListFounders()) {
+			return fmt.Errorf("%w: %q, but backup_url has %q", errOtherFounders, view.ListNames(), other.ListNames())
+		}
+	}
+	return nil
+}
+
+// recordViews keeps the views in the backup location, until ctx ends.
 func (n *Node) recordViews(ctx context.Context) {
-	for hasFailed := false; ctx.Err() == nil; {
+	for failureCount := 0; ctx.Err() == nil; {
 		members, changed := n.WatchMembers()
-		interval := recordCheckInterval
-		err := n.writeViews(ctx, members)
-		if err != nil {
-			interval = recordRetryInterval
-			if !hasFailed && ctx.Err() == nil {
+		interval := confirmationInterval
+		if historyID := cmp.Or(members.GetHistoryID(), n.observedHistoryID.Load()); historyID != 0 {
+			writeContext, cancel := context.WithTimeout(ctx, recordTimeout)
+			err := n.viewRecord.WriteViews(writeContext, historyID, members)
+			cancel()
+			if failureCount++; err == nil {
+				failureCount, interval = 0, recordCheckInterval
+			}
+			if failureCount >= quickRecordAttemptCount {
+				interval = recordRetryInterval
+			}
+			if failureCount == quickRecordAttemptCount {
 				n.Logger.Warn("cannot record the members in backup_url; retrying", "error", err)
 			}
 		}
-		hasFailed = err != nil
 		waitContext, cancel := context.WithTimeout(ctx, interval)
 		_ = wait.Receive(waitContext, changed)
 		cancel()
 	}
-}
-
-func (n *Node) writeViews(ctx context.Context, members membership.Cluster) error {
-	if members.GetHistoryID() == 0 {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	return n.viewRecord.WriteViews(ctx, members)
 }

@@ -21,6 +21,9 @@ type memberRegistry struct {
 	// observedHistoryID is that of the running cluster, or 0. It is written under mutex.
 	observedHistoryID atomic.Uint64
 
+	// hasMissedGroup is set whenever followView has failed to reach every member of a group.
+	hasMissedGroup atomic.Bool
+
 	mutex sync.Mutex
 	// onChange, if set, gets each new value before anything else can.
 	onChange func(membership.Cluster)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/bilmora/genpin/internal/apierror"
@@ -57,8 +58,10 @@ func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
 	}
-	// The confirmation applies to the views that are loaded after it.
-	areViewsConfirmed := s.node.AreViewsConfirmed()
+	// The confirmation applies to the views that are loaded after it. No view corrects a caller whose cluster file lists
+	// the successors of a group that has never changed.
+	headers, _ := metadata.FromIncomingContext(ctx)
+	areViewsConfirmed := s.node.AreViewsConfirmed() && len(s.node.listLayoutDifferences(getHeader(headers, layoutHeader), true)) == 0
 	members, changed := s.node.WatchMembers()
 	if request.MayWait && slices.Equal(members.ListVersions(), request.Versions) {
 		select {

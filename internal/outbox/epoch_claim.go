@@ -190,7 +190,7 @@ func (c *epochClaimer) describeFailures() string {
 // claimEpoch reads this node's backup location, and claims the next epoch there unless the archive is ahead of the head.
 // It also adopts the recorded views, which end the leadership of disks from before the set grew.
 func claimEpoch(ctx context.Context, n *node.Node, request *outboxpb.ClaimEpochRequest) (*outboxpb.ClaimEpochResponse, error) {
-	if _, err := n.MergeRecordedViews(ctx); err != nil {
+	if err := n.MergeRecordedViews(ctx); err != nil {
 		return nil, err
 	}
 	config := n.Config

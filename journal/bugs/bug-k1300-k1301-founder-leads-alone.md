@@ -13,4 +13,4 @@ In another set the old disk acknowledged 237 appends alone. Among the coordinato
 `planted/membership/cold-start-by-own-view.patch` undoes the fix.
 
 The random simulation of package `replication` had missed the bug because it gave a node the newest view whenever no voter of its disk was intact. It now starts every node with the view of its disk.
-The two scenarios of an isolated founder now remove the record first, so that they still test the checks behind it.
+The two scenarios of an isolated founder now put an outdated record back first, so that they still test the checks behind it.

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,15 +13,24 @@ import (
 
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/test/simulation"
+	"github.com/bilmora/genpin/test/simulation/simbucket"
 	"github.com/bilmora/genpin/test/simulation/simdisk"
 )
 
-// removeRecordedViews leaves the backup location as a release does that records no views.
-func removeRecordedViews(c *simulation.Cluster) {
-	time.Sleep(time.Second) // The last view has been written by then.
-	objects := c.Platform.Bucket.GetObjects()
-	maps.DeleteFunc(objects, func(key string, _ []byte) bool { return strings.Contains(key, "/members/") })
-	c.Platform.Bucket.SetObjects(objects)
+// copyRecordedViews returns a function that puts the current record back, as if no later view had reached it.
+func copyRecordedViews(c *simulation.Cluster) (restore func()) {
+	copyObjects := func(isRecord bool) simbucket.Objects {
+		time.Sleep(time.Second) // The last view has been written by then.
+		objects := c.Platform.Bucket.GetObjects()
+		maps.DeleteFunc(objects, func(key string, _ []byte) bool { return strings.Contains(key, "/members/") != isRecord })
+		return objects
+	}
+	record := copyObjects(true)
+	return func() {
+		objects := copyObjects(false)
+		maps.Copy(objects, record)
+		c.Platform.Bucket.SetObjects(objects)
+	}
 }
 
 // returnDisks restarts the nodes of disks with those, while they reach only each other and the backup location.
@@ -99,11 +107,7 @@ func TestEmptyCoordinatorWithAnEditedFileWaitsForTheOutbox(t *testing.T) {
 		c.requireService()
 		c.Kill("outbox-0", "coordinator-0", "coordinator-1")
 		c.EraseDisks("coordinator-1")
-		path := filepath.Join(c.Platform.Directory, "coordinator-1.yaml")
-		config, err := cluster.Load(path)
-		require.NoError(c.T, err)
-		config.Coordinators = config.Coordinators[1:]
-		require.NoError(c.T, config.Save(path))
+		c.editClusterFile("coordinator-1", func(config *cluster.Config) { config.Coordinators = config.Coordinators[1:] })
 
 		c.Platform.Bucket.SetAvailable(false)
 		c.Start("coordinator-1")

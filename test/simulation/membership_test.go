@@ -177,17 +177,18 @@ func TestDiskFromBeforeTheGroupGrewDoesNotServeAlone(t *testing.T) {
 	})
 }
 
-// Without a record of the views, each founder leads a group of its own until it hears another role.
+// With an outdated record of the views, each founder leads a group of its own until it hears another role.
 func TestIsolatedDiskFromBeforeTheGroupGrewExposesNothing(t *testing.T) {
 	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
 		c.requireService()
 		disks := map[string]*simdisk.Disk{"outbox-0": c.CopyDisk("outbox-0"), "coordinator-0": c.CopyDisk("coordinator-0")}
+		restoreRecord := copyRecordedViews(c.Cluster)
 		c.addIndexed(1, 2)
 		for _, name := range listIndexed(0) {
 			c.CutPower(name)
 			c.SwapDisk(name, disks[name])
 			c.Isolate(name)
-			removeRecordedViews(c.Cluster)
+			restoreRecord()
 			c.Start(name)
 			time.Sleep(2 * time.Second)
 			c.Heal()
