@@ -42,6 +42,7 @@ A gateway retries too, so it adds the condition for a caller that sends none.
 ## What remains
 
 - A client of `d64f3d93`, or an HTTP caller that retries without these fields, is fenced only from its attempt's arrival. That Python client still fails the script of K1303.
+- Such an `Erase` gets its marker from the sequencer, so an attempt at a node that is cut from it is fenced only from the end of the cut.
 - A leader of `d64f3d93` ignores the fields, and the snapshots have no version before format version 5.
 - A retry after more than 256 changes of snapshots or moves, or after its erasure was forgotten, applies the call again. That happens before the call returns.
 - A call that has failed with an unknown outcome can still take effect once. So a delayed `OpenStream` of a failed call can fence another client's producer (K234).

@@ -93,7 +93,7 @@ func (s *snapshotService) updateSnapshots(ctx context.Context, request *coordina
 	}
 	c.mutex.Lock()
 	now := c.getTime()
-	usage := l.publisher.findHighestHistoryUsage()
+	usages := l.publisher.listSnapshotUsages()
 	isReady := l.publisher.hasHeardReplicas(now) && !l.publisher.isResuming() && c.outbox.head != 0
 	formatVersion := c.outbox.formatVersion
 	c.mutex.Unlock()
@@ -107,10 +107,10 @@ func (s *snapshotService) updateSnapshots(ctx context.Context, request *coordina
 	state := c.stateMachine.getState()
 	next := committed
 	next.list = committed.list.advanceTime(now - committed.time)
-	isDue := next.list.failSnapshots(state.floor, usage) || len(next.list) < len(committed.list) || now-committed.time > snapshotRefreshInterval
+	isDue := next.list.failSnapshots(state.floor, usages) || len(next.list) < len(committed.list) || now-committed.time > snapshotRefreshInterval
 	if request != nil {
 		var err error
-		if next, err = s.applyRequest(request, next, state, usage, formatVersion); err != nil {
+		if next, err = s.applyRequest(request, next, state, append(usages, historyUsage{})[0], formatVersion); err != nil {
 			return timedSnapshots{}, err
 		}
 	} else if !isDue {

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -53,7 +54,7 @@ func (l snapshotList) getMaxFloor() uint64 {
 	return math.MaxUint64
 }
 
-// historyUsage is that of the replica which is nearest to its limit. The zero value says that there is no history.
+// historyUsage is that of one replica. The zero value says that there is no history.
 type historyUsage struct {
 	// replica names the replica and its shard.
 	replica      string
@@ -68,35 +69,42 @@ func (u historyUsage) getShare() float64 {
 	return float64(u.historyBytes) / float64(max(u.limitBytes, 1))
 }
 
-func (p *progress) findHighestHistoryUsage() (highest historyUsage) {
+// listSnapshotUsages returns the usage of each connected replica, the one nearest to its limit first.
+func (p *progress) listSnapshotUsages() (usages []historyUsage) {
+	isCounted := func(r *replica) bool { return r.isConnected && p.hasCurrentHistory(r) }
 	for _, s := range p.shards {
+		// One full disk delays no publication, and a failed snapshot does not return when the disk has room again.
+		hasRoom := slices.ContainsFunc(s.replicas, func(r *replica) bool {
+			return isCounted(r) && r.report.Phase != genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL
+		})
 		for _, r := range s.replicas {
-			if !r.isConnected || !p.hasCurrentHistory(r) {
+			if !isCounted(r) {
 				continue
 			}
-			usage := historyUsage{historyBytes: r.report.HistoryBytes, limitBytes: r.report.HistoryBudgetBytes / 4 * 3, floor: r.report.Floor}
-			if r.report.Phase == genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL {
-				usage.limitBytes = 0
-			} else if usage.limitBytes == 0 {
-				usage.limitBytes = max(r.report.LiveBytes/2, minDiskHistoryBytes)
+			usage := historyUsage{
+				replica:      fmt.Sprintf("%s shard %d on %s", apierror.GetStoreName(s.store), r.identity.Shard, r.identity.Node),
+				historyBytes: r.report.HistoryBytes, floor: r.report.Floor,
 			}
-			if usage.getShare() > highest.getShare() {
-				highest = usage
-				highest.replica = fmt.Sprintf("%s shard %d on %s", apierror.GetStoreName(s.store), r.identity.Shard, r.identity.Node)
+			if hasRoom {
+				usage.limitBytes = cmp.Or(r.report.HistoryBudgetBytes/4*3, max(r.report.LiveBytes/2, minDiskHistoryBytes))
 			}
+			usages = append(usages, usage)
 		}
 	}
-	return highest
+	slices.SortStableFunc(usages, func(a, b historyUsage) int { return cmp.Compare(b.getShare(), a.getShare()) })
+	return usages
 }
 
-// failSnapshots marks the snapshots below floor, and the oldest one if it keeps usage above its limit.
-func (l snapshotList) failSnapshots(floor uint64, usage historyUsage) (isChanged bool) {
+// failSnapshots marks the snapshots below floor, and the oldest one if it keeps one of usages above its limit.
+func (l snapshotList) failSnapshots(floor uint64, usages []historyUsage) (isChanged bool) {
 	for oldest := l.findOldest(); oldest != nil; oldest = l.findOldest() {
+		// A replica whose floor is lower has yet to release the history of an older snapshot.
+		index := slices.IndexFunc(usages, func(usage historyUsage) bool { return usage.getShare() > 1 && usage.floor >= oldest.Generation })
 		switch {
 		case oldest.Generation < floor:
 			oldest.Failure = "its lease had expired before it was recorded"
-		// A replica whose floor is lower has yet to release the history of an older snapshot.
-		case usage.getShare() > 1 && usage.floor >= oldest.Generation:
+		case index >= 0:
+			usage := usages[index]
 			oldest.Failure = fmt.Sprintf("after %v, %s had %s of history, and snapshots may take it to %s", oldest.Age.AsDuration().Round(time.Second),
 				usage.replica, humanize.IBytes(usage.historyBytes), humanize.IBytes(usage.limitBytes))
 		default:

@@ -18,6 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
 	"github.com/bilmora/genpin/internal/outboxpb"
+	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -42,6 +43,10 @@ func (s *appendService) Erase(ctx context.Context, request *genpinv1.EraseReques
 	head, err := s.groups.cuts.SyncHead(ctx)
 	if err == nil {
 		err = s.admission.checkSourceMarker(ctx, request.SourceMarker)
+	}
+	if err == nil {
+		// head fences a request without a marker, so it must precede this wait for the token's rate.
+		err = security.GetGrant(ctx).AdmitWrite(ctx, describeErasure(len(request.EntityIds)))
 	}
 	if err != nil {
 		return nil, err

@@ -77,9 +77,13 @@ func (c grantChecker) StreamAppends(call appendCall) error {
 	return c.server.StreamAppends(checkedAppendCall{call, security.GetGrant(call.Context())})
 }
 
-// Erase implements AppendService.
+func describeErasure(entityCount int) security.Write {
+	return security.Write{HasOnlyGroups: hasOtherData, EventCount: entityCount}
+}
+
+// Erase implements AppendService. The server counts the entities towards the token's rate.
 func (c grantChecker) Erase(ctx context.Context, request *genpinv1.EraseRequest) (*genpinv1.AppendResponse, error) {
-	return callIfAdmitted(ctx, security.Write{HasOnlyGroups: hasOtherData, EventCount: len(request.EntityIds)}, c.server.Erase, request)
+	return callIfAdmitted(ctx, describeErasure(0), c.server.Erase, request)
 }
 
 // OpenStream implements AppendService. A followed stream can fail the reads of its write set, so that must be the token's.
@@ -155,8 +159,9 @@ func releaseBackfillState(ctx context.Context, state *genpinv1.BackfillState, er
 
 // BeginBackfill implements AppendService.
 func (c grantChecker) BeginBackfill(ctx context.Context, request *genpinv1.BeginBackfillRequest) (*genpinv1.BackfillState, error) {
-	if grant := security.GetGrant(ctx); !grant.IsUnlimited() {
-		request.Owner = grant.GetName()
+	// A forwarded call has its owner already.
+	if grant := security.GetGrant(ctx); !grant.IsUnlimited() || request.Owner == "" {
+		request.Owner = grant.GetOwnerName()
 	}
 	state, err := callIfAdmitted(ctx, describeBackfill(request.Store, request.Name, request.ReplacedGroup, nil), c.server.BeginBackfill, request)
 	return releaseBackfillState(ctx, state, err)

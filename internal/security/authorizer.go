@@ -98,7 +98,7 @@ func (a *Authorizer) FollowFile(ctx context.Context, path string, logger *slog.L
 // only reader of that header. If a is nil, the cluster has no authentication.
 func (a *Authorizer) Authorize(required Scope, connection *tls.ConnectionState, authorization string) (Admission, error) {
 	if a == nil {
-		return Admission{grant: unlimitedGrant}, nil
+		return Admission{grant: insecureGrant}, nil
 	}
 	scheme, secret, _ := strings.Cut(authorization, " ")
 	hasToken := strings.EqualFold(scheme, "Bearer")
@@ -110,7 +110,7 @@ func (a *Authorizer) Authorize(required Scope, connection *tls.ConnectionState, 
 	case hasCertificate && hasToken:
 		return Admission{grant: grant}, nil
 	case hasCertificate:
-		return Admission{grant: unlimitedGrant}, nil
+		return Admission{grant: certificateGrant}, nil
 	case required == ScopeInternal:
 		return Admission{}, apierror.New(apierror.PermissionDenied, "this service is internal and requires a client certificate of the cluster")
 	case !hasToken:

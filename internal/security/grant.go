@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -27,8 +28,12 @@ type Grant struct {
 	appendMeter rateMeter
 }
 
-// unlimitedGrant is that of a node's or an operator's certificate, and of every caller without TLS.
-var unlimitedGrant = &Grant{isUnlimited: true}
+var (
+	// certificateGrant is that of a node's or an operator's certificate.
+	certificateGrant = &Grant{isUnlimited: true}
+	// insecureGrant is that of every caller without TLS.
+	insecureGrant = &Grant{isUnlimited: true}
+)
 
 // rights is one version of a token, without its secret.
 type rights struct {
@@ -98,6 +103,19 @@ func (g *Grant) getRights(required Scope) (*rights, *apierror.Error) {
 
 // IsUnlimited reports whether the caller needs no token.
 func (g *Grant) IsUnlimited() bool { return g.isUnlimited }
+
+// GetOwnerName returns the owner of a backfill that the caller begins. It is empty only without TLS.
+func (g *Grant) GetOwnerName() string {
+	switch g {
+	case insecureGrant:
+		return ""
+	case certificateGrant:
+		return "(certificate)"
+	}
+	return formatOwnerName(g.GetName())
+}
+
+func formatOwnerName(tokenName string) string { return cmp.Or(tokenName, "(unnamed)") }
 
 // GetName returns the token's name, or "" if g has no token.
 func (g *Grant) GetName() string {
@@ -205,8 +223,8 @@ func (r *rights) checkWrite(write Write) *apierror.Error {
 		return r.deny("the stream or backfill is %q, but token %q may use only %q", write.Stream, r.Name, r.Streams)
 	case write.LiveStream != "" && !r.permitsStream(write.LiveStream):
 		return r.deny("live_stream is %q, but token %q may use only %q", write.LiveStream, r.Name, r.Streams)
-	case write.Owner != "" && write.Owner != r.Name && len(r.Streams)+len(r.FeatureGroups) > 0:
-		return r.deny("token %q has begun the backfill, and token %q may use only its own", write.Owner, r.Name)
+	case write.Owner != "" && write.Owner != formatOwnerName(r.Name) && len(r.Streams)+len(r.FeatureGroups) > 0:
+		return r.deny("%q has begun the backfill, and token %q may use only its own", write.Owner, r.Name)
 	case len(r.FeatureGroups) > 0 && write.HasOnlyGroups != nil && !write.HasOnlyGroups(r.FeatureGroups):
 		return r.deny("the call concerns other data than the feature groups %q, to which token %q is limited", r.FeatureGroups, r.Name)
 	}

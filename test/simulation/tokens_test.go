@@ -4,10 +4,14 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/metadata"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
@@ -135,6 +139,44 @@ func TestLimitedTokenUsesOnlyItsOwnBackfills(t *testing.T) {
 		require.NoError(e.T, err)
 		_, err = e.Client.EndBackfill(ctx, &genpinv1.EndBackfillRequest{Store: featureStore, BeginGeneration: own.BeginGeneration})
 		require.NoError(e.T, err, "a token without limits can end any backfill")
+	})
+}
+
+// connectOutbox returns a client of the named node that has a certificate of the cluster.
+func (e teamTest) connectOutbox(name string) genpinv1.AppendServiceClient {
+	connection, err := e.Supervisor.Dialer.Dial(name)
+	require.NoError(e.T, err)
+	return genpinv1.NewAppendServiceClient(connection)
+}
+
+// K1660
+func TestLimitedTokenCannotUseTheBackfillOfACertificate(t *testing.T) {
+	runTeamTest(t, "streams: [load-*]", func(e teamTest) {
+		_, err := e.connectOutbox("outbox-0").BeginBackfill(e.T.Context(), &genpinv1.BeginBackfillRequest{Store: featureStore, Name: "load-operator"})
+		require.NoError(e.T, err)
+		e.requireDenied(e.team.BeginBackfill(e.T.Context(), featureStore, "load-operator"))
+	})
+}
+
+// K1663: the clients of d64f3d93 send no marker, and hedge to a node that has its own rate.
+func TestErasureThatWaitsForItsRateDeletesNoLaterWrite(t *testing.T) {
+	runTeamTest(t, "events_per_second: 1", func(e teamTest) {
+		ctx := metadata.AppendToOutgoingContext(e.T.Context(), "authorization", "Bearer "+teamSecret)
+		erase := func(name string, ids ...string) {
+			_, err := e.connectOutbox(name).Erase(ctx, &genpinv1.EraseRequest{EntityIds: ids})
+			assert.NoError(e.T, err)
+		}
+		erase("outbox-0", strings.Split("abcdefghij", "")...)
+		var attempt sync.WaitGroup
+		attempt.Go(func() { erase("outbox-0", "0") })
+		time.Sleep(time.Second)
+		erase("outbox-1", "0")
+		rows := newGroupRows("later", 0)
+		e.appendEvents(rows.formatEvents()...)
+		attempt.Wait()
+		receipt, err := e.Client.Append(e.T.Context(), e.parseEvents(`{"delete_node": {"id": "other"}}`)...)
+		require.NoError(e.T, err)
+		e.requireGroupRows(rows, &genpinv1.GetContextRequest{SessionToken: receipt.SessionToken})
 	})
 }
 

@@ -3022,7 +3022,7 @@ type BackfillState struct {
 	// As in BeginBackfillRequest. Release 1f8b8a7 ignores that field, and leaves this one empty.
 	ReplacedGroup string `protobuf:"bytes,12,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
 	// The name of the token that began the backfill. A token with limits on streams or feature groups can use only its own.
-	// It is empty without a token, and before format version 5.
+	// It is "(certificate)" for a caller without a token, and empty without TLS or before format version 5.
 	Owner         string `protobuf:"bytes,13,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -285,8 +285,9 @@ type Schema struct {
 	Keywords *KeywordSchema `protobuf:"bytes,14,opt,name=keywords,proto3" json:"keywords,omitempty"`
 	// The edge types that a walk can follow from target to source. It does not add to edge_types.
 	ReversibleEdgeTypes []*ReversibleEdgeType `protobuf:"bytes,20,rep,name=reversible_edge_types,json=reversibleEdgeTypes,proto3" json:"reversible_edge_types,omitempty"`
-	// Only in a request of ExtendSchema: the last of change_generations, or 0, as read before the first attempt. The request
-	// does not replace a recall that was set after it. If it is absent, the gateway reads it when the request arrives.
+	// Only in a request of ExtendSchema: the last of change_generations, or 0, of the response to an empty ExtendSchema before
+	// the first attempt. GetSchema can be behind that. The request does not replace a recall that was set after it.
+	// If it is absent, the gateway reads it when the request arrives.
 	BaseGeneration *uint64 `protobuf:"varint,30,opt,name=base_generation,json=baseGeneration,proto3,oneof" json:"base_generation,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
