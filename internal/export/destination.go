@@ -40,14 +40,32 @@ func openEmptyDestination(ctx context.Context, location string) (d destination, 
 		d.bucket = blob.PrefixedBucket(opened.Bucket, opened.GetDirectoryPrefix())
 		return d, d.checkBucketIsEmpty(ctx)
 	}
-	d.directory = opened.Path
+	if d.directory, err = createDirectory(opened.Path); err != nil {
+		return d, err
+	}
 	d.bucket, err = fileblob.OpenBucket(d.directory, &fileblob.Options{
-		CreateDir: true, DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite,
+		DirFileMode: 0o700, NoTempDir: true, Metadata: fileblob.MetadataDontWrite,
 	})
 	if err != nil {
 		return d, err
 	}
 	return d, d.checkDirectoryIsEmpty()
+}
+
+// createDirectory returns the absolute path of the directory, without links. The file driver would resolve ".." by the
+// text of the path and of $PWD, and so could write to another directory than the one that was checked.
+func createDirectory(path string) (string, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return "", err
+	}
+	if !filepath.IsAbs(path) {
+		workingDirectory, err := os.Getwd()
+		if err != nil {
+			return "", err
+		}
+		path = workingDirectory + "/" + path
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 func newNotEmptyError(name string) error {

@@ -78,3 +78,15 @@ func TestLongNamesGetDistinctDirectories(t *testing.T) {
 		require.NoError(t, os.Mkdir(filepath.Join(directory, formatDirectoryName(strings.Repeat("я", 100)+suffix)), 0o700))
 	}
 }
+
+// K1664
+func TestParentOfALinkedWorkingDirectoryIsThatOfItsTarget(t *testing.T) {
+	parent, linkPath := t.TempDir(), filepath.Join(t.TempDir(), "current")
+	require.NoError(t, os.Mkdir(filepath.Join(parent, "release"), 0o700))
+	require.NoError(t, os.Symlink(filepath.Join(parent, "release"), linkPath))
+	t.Chdir(linkPath)
+	output, err := openEmptyDestination(t.Context(), "../export")
+	require.NoError(t, err)
+	require.NoError(t, output.bucket.WriteAll(t.Context(), ManifestName, nil, nil))
+	require.FileExists(t, filepath.Join(parent, "export", ManifestName))
+}

@@ -10,6 +10,7 @@
 | K1355 | An empty object hid the directory of its name | The final slash was trimmed | An empty object with children is a directory marker | The same |
 | K1356 | Disk and S3 ordered files differently | A walk orders by element, and S3 by whole key | Both are sorted by the bytes of the path | The same |
 | K1357 | Two exports mixed their files | The file driver lists nothing behind a link, and nothing claimed the location | A walk that follows the link, and the file `_claim`, created with `O_EXCL` or `If-None-Match` | `TestOnlyOneExportClaimsALocation` |
+| K1664 | With the first fix, `../out` from a linked working directory claimed one directory and wrote another. A model found it while it tested that fix | The file driver resolves `..` by text | The path is resolved once | `TestParentOfALinkedWorkingDirectoryIsThatOfItsTarget` |
 | K1426 | `file:///x` was a relative path | Anything but `s3://` was a path | `file://` works, and other schemes are refused | `TestURLIsNotARelativePath` |
 | K1427 | A directory marker, or a long group name, failed the export | The marker counted as a file. Percent-encoding triples a name | Markers are ignored. A name above 255 bytes is cut and gets a digest | `TestDirectoryMarkerIsNoFile`, `TestLongNamesGetDistinctDirectories` |
 
