@@ -1751,6 +1751,7 @@ type MarkInvalid struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Store Store                  `protobuf:"varint,1,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	// id, with group for a feature row, node_type for a node, edge_type and target_id for an edge, or key_name for a unique key.
+	// A unique key should have its entity in target_id, or the erasure of that entity leaves the mark.
 	// In the document store it can have owner_id and vector_name.
 	Item *Item `protobuf:"bytes,2,opt,name=item,proto3" json:"item,omitempty"`
 	// Where the value is in the source, and what is wrong with it. Readers see all three. Only cause is required.
