@@ -40,6 +40,9 @@ func (x *Index) PurgeExpiredRows() {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.purgedFloor = x.floor
+	if variants := x.format4Variants.Load(); variants != nil {
+		variants.PurgeExpiredRows()
+	}
 	if x.tail != nil && x.tail.expiredCount > 0 {
 		x.tail = nil
 	}

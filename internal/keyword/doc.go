@@ -4,8 +4,8 @@
 //
 // A text is split into terms (tokenizer.go). A Scorer has the distinct terms of a query, each with a weight from the
 // corpus Statistics. Those are published like any definition, so a score depends on neither a host's share of the
-// documents nor its history. Each term of a document adds an integer to its score, so the order of additions has no
-// effect either. A search returns the exact top k of the documents with a term of the query, by descending score and
+// documents nor its history. The terms are added in one order, and the Rules are those of the generation.
+// A search returns the exact top k of the documents with a term of the query, by descending score and
 // then ascending id.
 //
 // # Layout
@@ -16,6 +16,7 @@
 //
 // # Search
 //
+// Integer points, which bound the score, select the rows that are scored.
 // A search adds the postings of the rare terms to a sum for each row. The frequent terms are only probed, in a bitmap,
 // for the rows whose sums they can take to the k-th best score (MaxScore, by Turtle and Flood). Their bound is that of
 // one occurrence at the row's length, because their few repetitions are added like a rare term. A frequent term is

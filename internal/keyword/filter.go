@@ -67,7 +67,7 @@ type predicateMatcher struct {
 	labels  []string
 }
 
-// isMatch takes the bytes of a row after its id.
+// isMatch takes the bytes of a row after its textSummary.
 func (m *predicateMatcher) isMatch(encoded []byte) bool {
 	if m.program == nil {
 		return true

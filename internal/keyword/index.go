@@ -1,6 +1,7 @@
 package keyword
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -24,12 +25,17 @@ type Row struct {
 type Index struct {
 	// segments is replaced under mutex, and its slice is immutable.
 	segments atomic.Pointer[[]*segment]
+	// format4Variants has a second row, split by Format4Rules, for each one that is visible before format5Generation and
+	// has other terms under those. It is nil without any, and replaced under mutex.
+	format4Variants atomic.Pointer[Index]
 
 	mutex sync.Mutex
 	// tail is the element of segments that gains rows, or nil.
 	tail         *segment
 	floor        uint64
 	isCompacting bool
+	// format5Generation is the first one that no search reads under Format4Rules.
+	format5Generation uint64
 	// purgedFloor is the floor at the last PurgeExpiredRows.
 	purgedFloor uint64
 	// Scratch memory.
@@ -52,17 +58,30 @@ func (x *Index) buildKey(kind byte, name []byte) []byte {
 	return x.key
 }
 
+// SetFormat5Generation says that only the generations below generation are searched under Format4Rules. It must precede
+// the insertion of their rows.
+func (x *Index) SetFormat5Generation(generation uint64) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	x.format5Generation = generation
+}
+
 // Insert adds a row. It retains no memory of added.
 func (x *Index) Insert(added Row) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	hasVariant := max(added.Created, x.floor) < x.format5Generation && x.haveTermsChanged(added.Text)
+	if hasVariant {
+		x.format4Variants.CompareAndSwap(nil, &Index{tokenizer: tokenizer{rules: Format4Rules}})
+		x.format4Variants.Load().Insert(added)
+	}
 	if x.tail == nil {
 		x.tail = newSegment()
 		x.segments.Store(new(append(slices.Clip(x.listSegments()), x.tail)))
 	}
 	tail := x.tail
 	tail.mutex.Lock()
-	x.appendRow(tail, added)
+	x.appendRow(tail, added, hasVariant)
 	tail.mutex.Unlock()
 	if added.Deleted != 0 {
 		tail.deletions = append(tail.deletions, added.Deleted)
@@ -73,7 +92,23 @@ func (x *Index) Insert(added Row) {
 	}
 }
 
-func (x *Index) appendRow(tail *segment, added Row) {
+// haveTermsChanged reports whether Format4Rules split text differently.
+func (x *Index) haveTermsChanged(text []byte) bool {
+	var current, previous []byte
+	// An ASCII text gets here only from its first long term on, and has changed anyway.
+	wordCount := x.tokenizer.visitTerms(text, func(term []byte) {
+		if x.tokenizer.dependsOnRules {
+			current = appendSized(current, term)
+		}
+	})
+	if !x.tokenizer.dependsOnRules {
+		return false
+	}
+	previousWordCount := (&tokenizer{rules: Format4Rules}).visitTerms(text, func(term []byte) { previous = appendSized(previous, term) })
+	return wordCount != previousWordCount || !bytes.Equal(current, previous)
+}
+
+func (x *Index) appendRow(tail *segment, added Row, hasVariant bool) {
 	countKey := func(kind byte, name []byte) {
 		index := tail.obtainList(x.buildKey(kind, name))
 		if len(x.counts) < len(tail.lists) {
@@ -84,9 +119,11 @@ func (x *Index) appendRow(tail *segment, added Row) {
 		}
 		x.counts[index] = min(x.counts[index], maxOccurrenceCount-1) + 1
 	}
-	length := encodeLength(x.tokenizer.visitTerms(added.Text, func(term []byte) { countKey(termKind, term) }))
+	wordCount := x.tokenizer.visitTerms(added.Text, func(term []byte) { countKey(termKind, term) })
+	length := encodeLength(wordCount)
 	countKey(idKind, added.ID)
-	x.encoded = appendSized(appendSized(x.encoded[:0], added.ID), added.Properties)
+	x.encoded = appendTextSummary(appendSized(x.encoded[:0], added.ID), textSummary{wordCount, hasVariant})
+	x.encoded = appendSized(x.encoded, added.Properties)
 	for _, label := range added.Labels {
 		countKey(labelKind, label)
 		x.encoded = appendSized(x.encoded, label)
@@ -106,6 +143,9 @@ func (x *Index) appendRow(tail *segment, added Row) {
 func (x *Index) Delete(id []byte, generation uint64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	if variants := x.format4Variants.Load(); variants != nil {
+		variants.Delete(id, generation)
+	}
 	key := x.buildKey(idKind, id)
 	hash := hashKey(key)
 	for _, s := range slices.Backward(x.listSegments()) {
@@ -127,6 +167,11 @@ func (x *Index) Collect(floor uint64) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.floor = max(x.floor, floor)
+	if x.floor >= x.format5Generation {
+		x.format4Variants.Store(nil)
+	} else if variants := x.format4Variants.Load(); variants != nil {
+		variants.Collect(floor)
+	}
 	for _, s := range x.listSegments() {
 		// Imported deletions are not sorted, which only delays their count.
 		for len(s.deletions) > 0 && s.deletions[0] <= x.floor {
@@ -144,6 +189,9 @@ func (x *Index) Collect(floor uint64) {
 func (x *Index) CountBytes() (byteCount int) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	if variants := x.format4Variants.Load(); variants != nil {
+		byteCount = variants.CountBytes()
+	}
 	for _, s := range x.listSegments() {
 		byteCount += s.countBytes()
 	}

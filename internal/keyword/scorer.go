@@ -16,8 +16,13 @@ const (
 	// saturation and lengthInfluence are BM25's k1 and b.
 	saturation      = 1.2
 	lengthInfluence = 0.75
-	// pointsPerScore keeps the sum of limits.MaxQueryTerms terms of maxWeight exact in a float32.
+	// pointsPerScore keeps the sum of limits.MaxQueryTerms terms of maxWeight exact in a float32. A query of lower
+	// weights has more under CurrentRules.
 	pointsPerScore = 1024
+	// maxPointError bounds by how much rounding makes the points of one term fall short of its score.
+	maxPointError = 2
+	// minScaledWeight is below the weight of a term in each of 100 billion documents.
+	minScaledWeight = 1e-12
 	// maxOccurrenceCount is the count from which further occurrences of a term in a document are ignored.
 	maxOccurrenceCount = math.MaxUint8
 	// exactLengthCount is the number of words from which a length is rounded down to 5 significant bits.
@@ -28,12 +33,12 @@ const (
 type Terms []string
 
 // ParseQuery returns the terms of text. An error names field.
-func ParseQuery(field, text string) (Terms, *apierror.Error) {
+func (r Rules) ParseQuery(field, text string) (Terms, *apierror.Error) {
 	if len(text) > limits.MaxQueryTextBytes {
 		return nil, apierror.NewLimitExceeded(field, len(text), limits.MaxQueryTextBytes, "bytes")
 	}
 	var terms Terms
-	new(tokenizer).visitTerms([]byte(text), func(term []byte) { terms = append(terms, string(term)) })
+	(&tokenizer{rules: r}).visitTerms([]byte(text), func(term []byte) { terms = append(terms, string(term)) })
 	slices.Sort(terms)
 	terms = slices.Compact(terms)
 	if len(terms) > limits.MaxQueryTerms {
@@ -117,42 +122,76 @@ func computePoints(maxPoints uint32, share uint16) uint32 {
 }
 
 // Scorer computes the scores of one query. It is immutable.
+//
+// A search finds its candidates by integer points. Under Format4Rules those are the score, too.
 type Scorer struct {
-	terms Terms
+	rules   Rules
+	terms   Terms
+	weights []float32
+	// scale is the number of points of a score of 1.
+	scale float32
 	// maxPoints has what each term adds as its count approaches infinity. It is below 1<<16.
 	maxPoints     []uint32
 	averageLength float32
 }
 
 // NewScorer returns an error unless weights can be those of terms.
-func NewScorer(terms Terms, weights Weights) (*Scorer, error) {
+func (r Rules) NewScorer(terms Terms, weights Weights) (*Scorer, error) {
 	isInvalid := func(weight float32) bool { return !(weight >= 0 && weight <= maxWeight) }
 	if len(weights.Terms) != len(terms) || slices.ContainsFunc(weights.Terms, isInvalid) || !(weights.AverageLength >= 1) {
 		return nil, fmt.Errorf("keyword: the weights %v are not those of %d terms", weights, len(terms))
 	}
-	s := &Scorer{terms: terms, maxPoints: make([]uint32, len(terms)), averageLength: weights.AverageLength}
+	s := &Scorer{
+		rules: r, terms: terms, weights: weights.Terms, scale: pointsPerScore,
+		maxPoints: make([]uint32, len(terms)), averageLength: weights.AverageLength,
+	}
+	if r == CurrentRules && len(terms) > 0 {
+		s.scale = pointsPerScore * maxWeight / max(slices.Max(weights.Terms), minScaledWeight)
+	}
 	for index, weight := range weights.Terms {
-		s.maxPoints[index] = uint32(weight * ((saturation + 1) * pointsPerScore))
+		s.maxPoints[index] = uint32(weight * ((saturation + 1) * s.scale))
 	}
 	return s, nil
 }
 
-func convertPoints(points uint32) float32 { return float32(points) / pointsPerScore }
+// computeThreshold returns a number of points below which a row has less than score.
+func (s *Scorer) computeThreshold(score float32) uint32 {
+	points := int(float64(score) * float64(s.scale))
+	if s.rules == CurrentRules {
+		points -= maxPointError * len(s.terms)
+	}
+	return uint32(max(points, 1))
+}
 
 // ComputeScore returns the score that a search gives a document with text. It is 0 if that has no term of the query.
 func (s *Scorer) ComputeScore(text []byte) float32 {
-	counts := make([]int, len(s.terms))
-	wordCount := new(tokenizer).visitTerms(text, func(term []byte) {
-		if index, exists := slices.BinarySearch(s.terms, string(term)); exists {
+	counts := make([]uint8, len(s.terms))
+	wordCount := (&tokenizer{rules: s.rules}).visitTerms(text, func(term []byte) {
+		if index, exists := slices.BinarySearch(s.terms, string(term)); exists && counts[index] < maxOccurrenceCount {
 			counts[index]++
 		}
 	})
-	var points uint32
+	return s.scoreCounts(counts, wordCount)
+}
+
+// scoreCounts returns the score of a document of wordCount words. counts is indexed like s.terms.
+func (s *Scorer) scoreCounts(counts []uint8, wordCount int) float32 {
+	if s.rules == Format4Rules {
+		var points uint32
+		for index, count := range counts {
+			if count > 0 {
+				points += computePoints(s.maxPoints[index], computeShare(s.averageLength, count, encodeLength(wordCount)))
+			}
+		}
+		return float32(points) / pointsPerScore
+	}
+	// No product is a summand, so no fused multiply-add makes the result depend on the processor.
+	halfCount := saturation*(1-lengthInfluence) + saturation*lengthInfluence*float64(wordCount)/float64(s.averageLength)
+	var sum float64
 	for index, count := range counts {
 		if count > 0 {
-			share := computeShare(s.averageLength, uint8(min(count, maxOccurrenceCount)), encodeLength(wordCount))
-			points += computePoints(s.maxPoints[index], share)
+			sum += float64(s.weights[index]) * float64(count) / (float64(count) + halfCount)
 		}
 	}
-	return convertPoints(points)
+	return float32((saturation + 1) * sum)
 }

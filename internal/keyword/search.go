@@ -49,7 +49,9 @@ type search struct {
 	terms   []dictionaryKey
 	filters []labelSet
 	matcher predicateMatcher
-	hits    []Hit
+	// counts has the occurrences of each term in the row that is being scored.
+	counts []uint8
+	hits   []Hit
 	// threshold is the least number of points with which a row can be a hit.
 	threshold    uint32
 	scannedCount int
@@ -74,6 +76,7 @@ func Search(query Query) []Hit {
 	for _, term := range query.Scorer.terms {
 		s.terms = append(s.terms, newDictionaryKey(termKind, term))
 	}
+	s.counts = make([]uint8, len(s.terms))
 	s.filters = make([]labelSet, len(query.Filters))
 	for index, labels := range query.Filters {
 		for _, label := range labels {
@@ -82,10 +85,9 @@ func Search(query Query) []Hit {
 	}
 	for number, index := range query.Indexes {
 		s.indexNumber = number
-		for _, s.segment = range index.listSegments() {
-			s.segment.mutex.RLock()
-			s.scanSegment()
-			s.segment.mutex.RUnlock()
+		s.scanIndex(index)
+		if variants := index.format4Variants.Load(); variants != nil && query.Scorer.rules == Format4Rules {
+			s.scanIndex(variants)
 		}
 	}
 	hits := s.hits
@@ -95,6 +97,14 @@ func Search(query Query) []Hit {
 	*s = search{terms: s.terms[:0], sparseTerms: s.sparseTerms, denseTerms: s.denseTerms, rangeScan: s.rangeScan}
 	searchPool.Put(s)
 	return hits
+}
+
+func (s *search) scanIndex(index *Index) {
+	for _, s.segment = range index.listSegments() {
+		s.segment.mutex.RLock()
+		s.scanSegment()
+		s.segment.mutex.RUnlock()
+	}
 }
 
 func (s *search) scanSegment() {
@@ -122,6 +132,8 @@ func (s *search) scanSegment() {
 
 // segmentTerm is a term of the query in one segment.
 type segmentTerm struct {
+	// termIndex indexes Scorer.terms.
+	termIndex int
 	maxPoints uint32
 	// bound is the most that the term adds to a row.
 	bound    uint32
@@ -143,7 +155,7 @@ func (s *search) findTerms() bool {
 			continue
 		}
 		found := segmentTerm{
-			maxPoints: s.Scorer.maxPoints[index], postings: s.segment.getPostings(list),
+			termIndex: index, maxPoints: s.Scorer.maxPoints[index], postings: s.segment.getPostings(list),
 			dense: s.segment.getDenseList(list), shortestLength: ^slices.Max(list.shortestLengths[:]),
 		}
 		found.bound = s.computeBound(found.maxPoints, list)
@@ -182,7 +194,11 @@ func (s *search) offerRow(index uint16, points uint32) {
 		return
 	}
 	id, attributes := cutSized(s.segment.getRowBytes(int(index)))
-	hit := Hit{ID: slices.Clip(id), Score: convertPoints(points), Created: offered.created, IndexNumber: s.indexNumber}
+	summary, attributes := cutTextSummary(attributes)
+	if summary.hasVariant && s.Scorer.rules == Format4Rules {
+		return
+	}
+	hit := Hit{ID: slices.Clip(id), Score: s.scoreRow(index, summary.wordCount), Created: offered.created, IndexNumber: s.indexNumber}
 	rank, _ := slices.BinarySearchFunc(s.hits, hit, compareHits)
 	if rank == s.K || !s.matcher.isMatch(attributes) {
 		return
@@ -190,6 +206,22 @@ func (s *search) offerRow(index uint16, points uint32) {
 	s.hits = slices.Insert(s.hits, rank, hit)
 	if len(s.hits) >= s.K {
 		s.hits = s.hits[:s.K]
-		s.threshold = uint32(s.hits[s.K-1].Score * pointsPerScore)
+		s.threshold = s.Scorer.computeThreshold(s.hits[s.K-1].Score)
 	}
+}
+
+func (s *search) scoreRow(row uint16, wordCount int) float32 {
+	clear(s.counts)
+	for index := range s.denseTerms {
+		term := &s.denseTerms[index]
+		s.counts[term.termIndex] = term.dense.counts[row]
+	}
+	for index := range s.sparseTerms {
+		term := &s.sparseTerms[index]
+		position, _ := slices.BinarySearch(term.postings, newPosting(int(row), 0, 0))
+		if position < len(term.postings) && term.postings[position].getRow() == row {
+			s.counts[term.termIndex] = term.postings[position].getCount()
+		}
+	}
+	return s.Scorer.scoreCounts(s.counts, wordCount)
 }

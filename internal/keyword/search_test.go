@@ -30,9 +30,9 @@ func trainStatistics(t testing.TB, texts [][]byte, corpusSize int) *Statistics {
 }
 
 func newTestScorer(t testing.TB, statistics *Statistics, text string) *Scorer {
-	terms, refusal := ParseQuery("text", text)
+	terms, refusal := CurrentRules.ParseQuery("text", text)
 	require.Nil(t, refusal)
-	scorer, err := NewScorer(terms, statistics.ComputeWeights(terms))
+	scorer, err := CurrentRules.NewScorer(terms, statistics.ComputeWeights(terms))
 	require.NoError(t, err)
 	return scorer
 }

@@ -95,7 +95,8 @@ func (d *denseList) hasAllRepeats() bool { return len(d.repeats) < maxRepeatCoun
 type row struct {
 	created uint64
 	deleted atomic.Uint64
-	// The row's bytes in segment.blob are its id, its properties and its labels, each after its size.
+	// The row's bytes in segment.blob are its id, a textSummary, its properties and its labels. All but the summary follow
+	// their sizes.
 	offset, size uint32
 }
 
@@ -243,6 +244,27 @@ func (s *segment) appendRow(encoded []byte, length lengthCode, created, deleted 
 
 func (s *segment) getRowBytes(index int) []byte {
 	return s.blob[s.rows[index].offset:][:s.rows[index].size]
+}
+
+// textSummary is what a row knows of its text beyond the postings.
+type textSummary struct {
+	wordCount int
+	// hasVariant is set if a row of Index.format4Variants stands for this one under Format4Rules.
+	hasVariant bool
+}
+
+func appendTextSummary(destination []byte, summary textSummary) []byte {
+	packed := uint64(summary.wordCount) << 1
+	if summary.hasVariant {
+		packed |= 1
+	}
+	return binary.AppendUvarint(destination, packed)
+}
+
+// cutTextSummary reverses appendTextSummary.
+func cutTextSummary(encoded []byte) (_ textSummary, rest []byte) {
+	packed, size := binary.Uvarint(encoded)
+	return textSummary{wordCount: int(packed >> 1), hasVariant: packed&1 != 0}, encoded[size:]
 }
 
 func appendSized(destination, value []byte) []byte {

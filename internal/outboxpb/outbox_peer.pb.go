@@ -993,6 +993,8 @@ type Cut struct {
 	Terms []uint64 `protobuf:"varint,20,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	// The cluster's format version, which never decreases; 0 means 3. See package format.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// As in StoreControl.
+	Format_5Generation uint64 `protobuf:"varint,45,opt,name=format_5_generation,json=format5Generation,proto3" json:"format_5_generation,omitempty"`
 	// The lineage of generation. Set if changed_stores is not empty, which it is in the first cut of an epoch.
 	Lineage []*v1.Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// An entry that has this field has no other, and is no cut. See OutboxService.RecordPublication.
@@ -1178,6 +1180,13 @@ func (x *Cut) GetTerms() []uint64 {
 func (x *Cut) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Cut) GetFormat_5Generation() uint64 {
+	if x != nil {
+		return x.Format_5Generation
 	}
 	return 0
 }
@@ -2364,7 +2373,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
 	"headSchema\x123\n" +
 	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\x12*\n" +
-	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xd6\b\n" +
+	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\x86\t\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2392,7 +2401,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\rpaused_stores\x18\x12 \x03(\x0e2\x10.genpin.v1.StoreR\fpausedStores\x12*\n" +
 	"\x11ended_name_hashes\x18\x13 \x03(\x06R\x0fendedNameHashes\x12\x14\n" +
 	"\x05terms\x18\x14 \x03(\x04R\x05terms\x12%\n" +
-	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12.\n" +
+	"\x13format_5_generation\x18- \x01(\x04R\x11format5Generation\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
 	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublication\x124\n" +
 	"\aerasure\x182 \x01(\v2\x1a.genpin.v1.ErasureScheduleR\aerasure\x120\n" +

@@ -919,6 +919,13 @@ func (m *Cut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Format_5Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format_5Generation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xe8
+	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -2646,6 +2653,9 @@ func (m *Cut) SizeVT() (n int) {
 	}
 	if m.FormatVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	}
+	if m.Format_5Generation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format_5Generation))
 	}
 	if m.Erasure != nil {
 		l = m.Erasure.SizeVT()
@@ -5748,6 +5758,25 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format_5Generation", wireType)
+			}
+			m.Format_5Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format_5Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11288,6 +11317,25 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 45:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format_5Generation", wireType)
+			}
+			m.Format_5Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format_5Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

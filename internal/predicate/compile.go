@@ -35,7 +35,16 @@ type compiler struct {
 // Compile checks source and returns its Program, which retains no part of it but the names of its properties.
 // The field of an error begins with field. Use a SizeChecker before decoding a predicate from a client.
 func Compile(field string, source *genpinv1.Predicate, use Use) (*Program, *apierror.Error) {
-	c := compiler{use: use, program: &Program{testsByProperty: map[string]*[typeCount]columnTests{}}}
+	return compileProgram(field, source, use, false)
+}
+
+// CompileQuery is Compile for the predicate of query, which has one.
+func CompileQuery(query *genpinv1.SearchQuery) (*Program, *apierror.Error) {
+	return compileProgram("predicate", query.Predicate, InSearchQuery, query.IsBeforeFormat_5)
+}
+
+func compileProgram(field string, source *genpinv1.Predicate, use Use, hasFormat4Times bool) (*Program, *apierror.Error) {
+	c := compiler{use: use, program: &Program{testsByProperty: map[string]*[typeCount]columnTests{}, hasFormat4Times: hasFormat4Times}}
 	root, err := c.compileNode(source, 1)
 	if err != nil {
 		return nil, err.WithFieldPrefix(field)
@@ -69,6 +78,7 @@ func (c *compiler) compileNode(source *genpinv1.Predicate, depth int) (Expressio
 	if err != nil {
 		return Expression{}, err
 	}
+	comparison.HasExtendedTimes = comparison.Column.Type == Time && !c.program.hasFormat4Times
 	comparison.bit = 1 << c.comparisonCount
 	c.comparisonCount++
 	c.program.addTest(comparison)
@@ -101,7 +111,7 @@ func (c *compiler) compileComparison(source *genpinv1.Predicate) (Expression, *a
 		return Expression{Kind: InSet, Column: Column{source.Property, Presence}, Keys: []string{""}}, nil
 	}
 	comparison := Expression{Kind: InSet, Column: Column{source.Property, max(source.Type, Text)}}
-	keys, err := listKeys(source, comparison.Column.Type)
+	keys, err := c.listKeys(source, comparison.Column.Type)
 	if err != nil {
 		return Expression{}, err
 	}
@@ -128,14 +138,14 @@ func (c *compiler) compileComparison(source *genpinv1.Predicate) (Expression, *a
 }
 
 // listKeys returns the distinct keys of the operands in ascending order. The key of a label is the whole label.
-func listKeys(source *genpinv1.Predicate, valueType genpinv1.ValueType) ([]string, *apierror.Error) {
+func (c *compiler) listKeys(source *genpinv1.Predicate, valueType genpinv1.ValueType) ([]string, *apierror.Error) {
 	keys := make([]string, 0, len(source.Values))
 	var prefix []byte
 	if source.Label != "" {
 		prefix = []byte(source.Label + "=")
 	}
 	for index, value := range source.Values {
-		key, hasKey := appendKey(prefix, valueType, []byte(value))
+		key, hasKey := c.program.appendKey(prefix, valueType, []byte(value))
 		if hasKey && utf8.ValidString(value) {
 			keys = append(keys, string(key))
 		} else if source.FromWalk == nil {

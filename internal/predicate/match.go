@@ -61,7 +61,7 @@ func (p *Program) MatchDocument(labels []string, properties []byte) bool {
 		trueBits |= tests[Presence].bitsByKey[""]
 		for valueType := Text; valueType < typeCount; valueType++ {
 			if tests[valueType].isUsed {
-				trueBits |= tests[valueType].testValue(valueType, value)
+				trueBits |= p.testValue(&tests[valueType], valueType, value)
 			}
 		}
 	})
@@ -70,13 +70,13 @@ func (p *Program) MatchDocument(labels []string, properties []byte) bool {
 
 // testValue returns the bits of the comparisons that hold for an encoded google.protobuf.Value. Only the lowest and
 // the highest key matter to a range, so a long list costs one pass, however many ranges there are.
-func (t *columnTests) testValue(valueType genpinv1.ValueType, value []byte) (trueBits uint64) {
+func (p *Program) testValue(t *columnTests, valueType genpinv1.ValueType, value []byte) (trueBits uint64) {
 	var key, lowest, highest []byte
 	hasRangeKey := false
 	values.VisitTexts(value, func(text []byte) {
 		if valueType != Text {
 			var hasKey bool
-			if key, hasKey = appendKey(key[:0], valueType, text); !hasKey {
+			if key, hasKey = p.appendKey(key[:0], valueType, text); !hasKey {
 				return
 			}
 			text = key

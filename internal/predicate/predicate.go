@@ -27,6 +27,8 @@ const (
 	Time     = genpinv1.ValueType_VALUE_TYPE_TIME
 
 	typeCount = Time + 1
+	// ExtendedTime is the type of the column that has the keys of the values.ExtendedTime. No comparison has it.
+	ExtendedTime = typeCount
 )
 
 // Column identifies the keys of one type of one property.
@@ -61,6 +63,8 @@ type Expression struct {
 	// Keys is ascending and has no duplicates.
 	Keys  []string
 	Bound string
+	// HasExtendedTimes is set if the comparison also covers the property's column of type ExtendedTime.
+	HasExtendedTimes bool
 	// bit has one bit set, which differs between the comparisons of a Program.
 	bit uint64
 }
@@ -71,15 +75,29 @@ type Program struct {
 	// testsByProperty and bitsByLabel have the comparisons, arranged for matching one item.
 	testsByProperty map[string]*[typeCount]columnTests
 	bitsByLabel     map[string]uint64
+	// hasFormat4Times is set if a values.ExtendedTime is no time.
+	hasFormat4Times bool
+}
+
+// WithFormat4Times returns a Program whose MatchDocument and MatchProperties take no values.ExtendedTime of an item for a
+// time. It returns nil if p is nil.
+func (p *Program) WithFormat4Times() *Program {
+	if p == nil {
+		return nil
+	}
+	changed := *p
+	changed.hasFormat4Times = true
+	return &changed
 }
 
 // appendKey appends the key of text in valueType, if it has one. valueType is not Presence.
-func appendKey(destination []byte, valueType genpinv1.ValueType, text []byte) (extended []byte, hasKey bool) {
+func (p *Program) appendKey(destination []byte, valueType genpinv1.ValueType, text []byte) (extended []byte, hasKey bool) {
 	switch valueType {
 	case Number:
 		return values.AppendNumberKey(destination, text)
 	case Time:
-		return values.AppendTimeKey(destination, text)
+		extended, form := values.AppendTimeKeyWithForm(destination, text)
+		return extended, form == values.BasicTime || form == values.ExtendedTime && !p.hasFormat4Times
 	}
 	return append(destination, text...), true
 }
@@ -110,11 +128,18 @@ func VisitKeys(properties []byte, visit func(column Column, key []byte)) {
 		property := string(name)
 		visit(Column{property, Presence}, nil)
 		values.VisitTexts(value, func(text []byte) {
-			for valueType := Text; valueType < typeCount; valueType++ {
-				var hasKey bool
-				if key, hasKey = appendKey(key[:0], valueType, text); hasKey {
-					visit(Column{property, valueType}, key)
-				}
+			key = append(key[:0], text...)
+			visit(Column{property, Text}, key)
+			var isNumber bool
+			if key, isNumber = values.AppendNumberKey(key[:0], text); isNumber {
+				visit(Column{property, Number}, key)
+			}
+			var form values.TimeForm
+			switch key, form = values.AppendTimeKeyWithForm(key[:0], text); form {
+			case values.BasicTime:
+				visit(Column{property, Time}, key)
+			case values.ExtendedTime:
+				visit(Column{property, ExtendedTime}, key)
 			}
 		})
 	})

@@ -15,7 +15,7 @@ func CompileSearch(query *genpinv1.SearchQuery) (func(*genpinv1.StoredDocument) 
 	var program *Program
 	if query.Predicate != nil {
 		var err *apierror.Error
-		if program, err = Compile("predicate", query.Predicate, InSearchQuery); err != nil {
+		if program, err = CompileQuery(query); err != nil {
 			return nil, err
 		}
 	}

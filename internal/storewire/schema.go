@@ -6,22 +6,26 @@ import "github.com/bilmora/genpin/internal/wire"
 const (
 	generationSchemaGeneration       = 1
 	generationSchemaSchemaGeneration = 2
+	generationSchemaHasFormat5       = 3
 )
 
 // GenerationSchema is an element of StoreReadResponse.schemas.
-type GenerationSchema struct{ Generation, SchemaGeneration uint64 }
+type GenerationSchema struct {
+	Generation, SchemaGeneration uint64
+	HasFormat5                   bool
+}
 
 // GenerationSchemas is StoreReadResponse.schemas. A batch has few distinct generations.
 type GenerationSchemas []GenerationSchema
 
-// FindSchemaGeneration returns the schema generation of generation, or 0 if that is not listed.
-func (s GenerationSchemas) FindSchemaGeneration(generation uint64) uint64 {
+// FindSchema returns the element of generation, or the zero value if that is not listed.
+func (s GenerationSchemas) FindSchema(generation uint64) GenerationSchema {
 	for _, listed := range s {
 		if listed.Generation == generation {
-			return listed.SchemaGeneration
+			return listed
 		}
 	}
-	return 0
+	return GenerationSchema{}
 }
 
 // AppendFields appends the list to an encoded StoreReadResponse.
@@ -31,6 +35,9 @@ func (s GenerationSchemas) AppendFields(response []byte) []byte {
 		response, start = wire.BeginField(response, ResponseSchemas)
 		response = wire.AppendVarint(response, generationSchemaGeneration, listed.Generation)
 		response = wire.AppendVarint(response, generationSchemaSchemaGeneration, listed.SchemaGeneration)
+		if listed.HasFormat5 {
+			response = wire.AppendVarint(response, generationSchemaHasFormat5, 1)
+		}
 		response = wire.EndField(response, start)
 	}
 	return response
@@ -44,6 +51,8 @@ func DecodeGenerationSchema(encoded []byte) (decoded GenerationSchema) {
 			decoded.Generation = fields.Integer
 		case generationSchemaSchemaGeneration:
 			decoded.SchemaGeneration = fields.Integer
+		case generationSchemaHasFormat5:
+			decoded.HasFormat5 = fields.Integer != 0
 		}
 	}
 	return decoded

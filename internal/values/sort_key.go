@@ -1,6 +1,7 @@
 package values
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"regexp"
@@ -17,7 +18,7 @@ const (
 
 // timePattern matches a date, which a time and then an offset may follow, as RFC 3339 and PostgreSQL write them.
 var timePattern = regexp.MustCompile(`^(\d{4,7})-(\d\d)-(\d\d)` +
-	`(?:[Tt ](\d\d):(\d\d)(?::(\d\d)(?:\.(\d{1,9}))?)?(?:[Zz]|([-+])(\d\d)(?::?(\d\d)(?::(\d\d))?)?)?)?( BC)?$`)
+	`(?:[Tt ](\d\d):(\d\d)(?::(\d\d)(?:\.(\d+))?)?(?:[Zz]|([-+])(\d\d)(?::?(\d\d)(?::(\d\d))?)?)?)?( BC)?$`)
 
 // The groups of timePattern.
 const (
@@ -79,28 +80,66 @@ func isDigit(character byte) bool { return character >= '0' && character <= '9' 
 // AppendTimeKey appends bytes that compare as the instant in text does. A date stands for its start, and a time without
 // an offset is in UTC. It appends nothing and returns false unless text is such a time, "infinity" or "-infinity".
 func AppendTimeKey(destination, text []byte) (extended []byte, isTime bool) {
-	switch string(text) {
-	case "-infinity":
-		return append(destination, keyNegative), true
-	case "infinity":
-		return append(destination, keyPositive), true
-	}
-	instant, isTime := parseTime(text)
-	if !isTime {
-		return destination, false
-	}
-	destination = binary.BigEndian.AppendUint64(append(destination, keyZero), uint64(instant.Unix())^1<<63)
-	return binary.BigEndian.AppendUint32(destination, uint32(instant.Nanosecond())), true
+	extended, form := AppendTimeKeyWithForm(destination, text)
+	return extended, form != NoTime
 }
 
-func parseTime(text []byte) (instant time.Time, isTime bool) {
+// TimeForm says from which format version on a text is a time.
+type TimeForm uint8
+
+// The forms.
+const (
+	NoTime TimeForm = iota
+	// A BasicTime is one in every format version.
+	BasicTime
+	// An ExtendedTime has a leap second or more than 9 fractional digits, and is a time from format version 5 on.
+	ExtendedTime
+)
+
+// AppendTimeKeyWithForm is AppendTimeKey that returns the form of text.
+func AppendTimeKeyWithForm(destination, text []byte) (extended []byte, form TimeForm) {
+	switch string(text) {
+	case "-infinity":
+		return append(destination, keyNegative), BasicTime
+	case "infinity":
+		return append(destination, keyPositive), BasicTime
+	}
+	parsed, isTime := parseTime(text)
+	if !isTime {
+		return destination, NoTime
+	}
+	nanosecond := uint32(parsed.instant.Nanosecond())
+	if parsed.isLeapSecond {
+		nanosecond += uint32(time.Second)
+	}
+	destination = binary.BigEndian.AppendUint64(append(destination, keyZero), uint64(parsed.instant.Unix())^1<<63)
+	destination = append(binary.BigEndian.AppendUint32(destination, nanosecond), bytes.TrimRight(parsed.furtherDigits, "0")...)
+	if parsed.isLeapSecond || len(parsed.furtherDigits) > 0 {
+		return destination, ExtendedTime
+	}
+	return destination, BasicTime
+}
+
+type parsedTime struct {
+	// instant is one second early if isLeapSecond is set.
+	instant      time.Time
+	isLeapSecond bool
+	// furtherDigits follow those of the nanoseconds.
+	furtherDigits []byte
+}
+
+func parseTime(text []byte) (parsed parsedTime, isTime bool) {
 	// Most texts fail this test, which is far quicker than the pattern.
 	if len(text) < len(time.DateOnly) || !isDigit(text[0]) {
-		return instant, false
+		return parsed, false
 	}
 	groups := timePattern.FindSubmatch(text)
 	if groups == nil {
-		return instant, false
+		return parsed, false
+	}
+	const fractionDigitCount = 9
+	if fraction := groups[fractionGroup]; len(fraction) > fractionDigitCount {
+		groups[fractionGroup], parsed.furtherDigits = fraction[:fractionDigitCount], fraction[fractionDigitCount:]
 	}
 	var numbers [eraGroup]int
 	for group := yearGroup; group < eraGroup; group++ {
@@ -108,14 +147,16 @@ func parseTime(text []byte) (instant time.Time, isTime bool) {
 			numbers[group] = 10*numbers[group] + int(digit-'0')
 		}
 	}
-	const fractionDigitCount = 9
+	if parsed.isLeapSecond = numbers[secondGroup] == 60; parsed.isLeapSecond {
+		numbers[secondGroup]--
+	}
 	nanosecond := numbers[fractionGroup] * int(math.Pow10(fractionDigitCount-len(groups[fractionGroup])))
 	year := numbers[yearGroup]
 	if len(groups[eraGroup]) > 0 {
 		year = 1 - year
 	}
 	month := time.Month(numbers[monthGroup])
-	instant = time.Date(year, month, numbers[dayGroup], numbers[hourGroup], numbers[minuteGroup], numbers[secondGroup],
+	instant := time.Date(year, month, numbers[dayGroup], numbers[hourGroup], numbers[minuteGroup], numbers[secondGroup],
 		nanosecond, time.UTC)
 	// time.Date carries a field that is out of range, such as that of February 30, into the next.
 	isDateValid := instant.Month() == month && instant.Day() == numbers[dayGroup]
@@ -125,5 +166,8 @@ func parseTime(text []byte) (instant time.Time, isTime bool) {
 	if string(groups[offsetSignGroup]) == "-" {
 		offset = -offset
 	}
-	return instant.Add(-offset), isDateValid && isClockValid && isOffsetValid
+	parsed.instant = instant.Add(-offset)
+	// A leap second ends a day of UTC.
+	isSecondValid := !parsed.isLeapSecond || parsed.instant.Hour() == 23 && parsed.instant.Minute() == 59
+	return parsed, isDateValid && isClockValid && isOffsetValid && isSecondValid
 }

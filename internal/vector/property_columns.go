@@ -315,10 +315,19 @@ func (s *attributes) evaluateExpression(expression *predicate.Expression, scratc
 func (s *attributes) addComparisonMatches(comparison *predicate.Expression, matches bitmap) {
 	if comparison.Kind == predicate.HasLabel {
 		s.addLabelMatches(comparison.Keys, matches)
-	} else if column := s.sortedColumns[comparison.Column]; column != nil {
+		return
+	}
+	s.addColumnMatches(comparison.Column, comparison, matches)
+	if comparison.HasExtendedTimes {
+		s.addColumnMatches(predicate.Column{Property: comparison.Column.Property, Type: predicate.ExtendedTime}, comparison, matches)
+	}
+}
+
+func (s *attributes) addColumnMatches(name predicate.Column, comparison *predicate.Expression, matches bitmap) {
+	if column := s.sortedColumns[name]; column != nil {
 		column.addMatches(comparison, matches)
 	} else {
-		tail := s.tailColumns[comparison.Column]
+		tail := s.tailColumns[name]
 		tail.addMatches(comparison, matches)
 	}
 }

@@ -35,6 +35,8 @@ func newShardedGraph(b *testing.B) *shardedGraph {
 
 func (*shardedGraph) LoadMissedBlocks() bool { return false }
 
+func (*shardedGraph) HasFormat5(uint64) bool { return true }
+
 func (g *shardedGraph) GetReader(key []byte, _ uint64) mvcc.Reader {
 	return g[cluster.GetKeyBytesShard(key, len(g))]
 }

@@ -25,6 +25,8 @@ type Filters struct {
 	nodes [limits.MaxWalkHops + 1]*predicate.Program
 	// encoded is the filters field of a HostWalk.
 	encoded []byte
+	// hasFormat4Times is set if the programs are results of predicate.Program.WithFormat4Times.
+	hasFormat4Times bool
 }
 
 // CheckFilterSize refuses an encoded HopFilter that is too large to decode. index is its position among the filters.
@@ -80,6 +82,21 @@ func (f *Filters) addFilter(source *genpinv1.HopFilter, hopCount int) (err *apie
 		f.nodes[hop], err = predicate.Compile("node", source.Node, predicate.InHopFilter)
 	}
 	return err
+}
+
+// UseFormat4Times makes the filters of the started walk read times as a generation before format version 5 does.
+// It must precede the first result.
+func (w *Walker) UseFormat4Times() {
+	if w.query.Filters == nil || w.query.Filters.hasFormat4Times {
+		return
+	}
+	filters := *w.query.Filters
+	filters.hasFormat4Times = true
+	for hop := range filters.edges {
+		filters.edges[hop] = filters.edges[hop].WithFormat4Times()
+		filters.nodes[hop] = filters.nodes[hop].WithFormat4Times()
+	}
+	w.query.Filters = &filters
 }
 
 // FitsHostWalk reports whether a host may run the walk. Otherwise the gateway reads it with lookups.

@@ -35,6 +35,8 @@ const (
 type Source interface {
 	// GetReader returns the engine of key's shard, or nil if this host cannot serve that shard at generation.
 	GetReader(key []byte, generation uint64) mvcc.Reader
+	// HasFormat5 reports whether generation, for which GetReader has returned an engine, has format version 5.
+	HasFormat5(generation uint64) bool
 	// LoadMissedBlocks reads the blocks for which the readers have returned mvcc.ErrNotCached, or returns false if the
 	// walks must not wait for that. After a bounded number of calls, the readers no longer return that error.
 	LoadMissedBlocks() bool
@@ -176,10 +178,14 @@ func (r *Runner) planRound(walks []hostWalk, source Source) bool {
 		affordableCount := r.getBudget(walk) / lookupCost
 		for index := 0; index < lookupCount && affordableCount > 0; index++ {
 			reader := source.GetReader(walk.walker.fetches[index].id, walk.generation)
-			if reader != nil {
-				r.fetches = append(r.fetches, hostFetch{walk, index, reader})
-				affordableCount--
+			if reader == nil {
+				continue
 			}
+			if walk.query.Filters != nil && !source.HasFormat5(walk.generation) {
+				walk.walker.UseFormat4Times()
+			}
+			r.fetches = append(r.fetches, hostFetch{walk, index, reader})
+			affordableCount--
 		}
 	}
 	return len(r.fetches) > 0

@@ -60,6 +60,8 @@ func (h *testHost) writeEdges(generation uint64, source, prefix string, count in
 
 func (*testHost) LoadMissedBlocks() bool { return false }
 
+func (*testHost) HasFormat5(uint64) bool { return true }
+
 func (h *testHost) GetReader(key []byte, _ uint64) mvcc.Reader {
 	if h.isLocal != nil && !h.isLocal(key) {
 		return nil
@@ -423,6 +425,8 @@ type uncachedGraph struct {
 	missedKeys []string
 	waitCount  int
 }
+
+func (*uncachedGraph) HasFormat5(uint64) bool { return true }
 
 func (g *uncachedGraph) GetReader([]byte, uint64) mvcc.Reader { return g }
 

@@ -462,6 +462,9 @@ type StoreControl struct {
 	BackfillGeneration uint64 `protobuf:"varint,3,opt,name=backfill_generation,json=backfillGeneration,proto3" json:"backfill_generation,omitempty"`
 	// The format version of the later generations; 0 means 3.
 	FormatVersion uint32 `protobuf:"varint,40,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The generation that raised format_version to 5 or more, or 0 if the history began there. Searches and predicates of
+	// earlier generations keep the answers of release d64f3d93.
+	Format_5Generation uint64 `protobuf:"varint,41,opt,name=format_5_generation,json=format5Generation,proto3" json:"format_5_generation,omitempty"`
 	// Refuse reads at the generations that this skips.
 	Lineage []*Epoch `protobuf:"bytes,30,rep,name=lineage,proto3" json:"lineage,omitempty"`
 	// ErasureSchedule.round_generation. See ReplicaReport.erased_generation.
@@ -526,6 +529,13 @@ func (x *StoreControl) GetBackfillGeneration() uint64 {
 func (x *StoreControl) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *StoreControl) GetFormat_5Generation() uint64 {
+	if x != nil {
+		return x.Format_5Generation
 	}
 	return 0
 }
@@ -1595,12 +1605,13 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x16\n" +
 	"\x06subkey\x18\x02 \x01(\fR\x06subkey\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x16\n" +
-	"\x06delete\x18\x04 \x01(\bR\x06delete\"\xc3\x02\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\"\xf3\x02\n" +
 	"\fStoreControl\x12)\n" +
 	"\x06schema\x18\x01 \x01(\v2\x11.genpin.v1.SchemaR\x06schema\x12'\n" +
 	"\x0fopen_generation\x18\x02 \x01(\x04R\x0eopenGeneration\x12/\n" +
 	"\x13backfill_generation\x18\x03 \x01(\x04R\x12backfillGeneration\x12%\n" +
-	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
+	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12.\n" +
+	"\x13format_5_generation\x18) \x01(\x04R\x11format5Generation\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x12-\n" +
 	"\x12erasure_generation\x182 \x01(\x04R\x11erasureGeneration\x12,\n" +
 	"\x12erased_key_digests\x183 \x03(\fR\x10erasedKeyDigests\"\x97\x03\n" +

@@ -436,6 +436,13 @@ func (m *StoreControl) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.Format_5Generation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Format_5Generation))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
 		i--
@@ -1563,6 +1570,9 @@ func (m *StoreControl) SizeVT() (n int) {
 	}
 	if m.FormatVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	}
+	if m.Format_5Generation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Format_5Generation))
 	}
 	if m.ErasureGeneration != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ErasureGeneration))
@@ -3073,6 +3083,25 @@ func (m *StoreControl) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format_5Generation", wireType)
+			}
+			m.Format_5Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format_5Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6657,6 +6686,25 @@ func (m *StoreControl) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Format_5Generation", wireType)
+			}
+			m.Format_5Generation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Format_5Generation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

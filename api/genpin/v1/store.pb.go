@@ -206,7 +206,7 @@ type StoreReadResponse struct {
 	// It cannot check one that is left unset.
 	Store     Store  `protobuf:"varint,6,opt,name=store,proto3,enum=genpin.v1.Store" json:"store,omitempty"`
 	HistoryId uint64 `protobuf:"varint,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	// One for each distinct generation at which a query was answered, unless its schema_generation is 0.
+	// One for each distinct generation at which a query was answered, unless all its other fields are 0.
 	Schemas []*GenerationSchema `protobuf:"bytes,8,rep,name=schemas,proto3" json:"schemas,omitempty"`
 	// The queries that have no result here, because they wait for a disk or are slow searches. A later response with the same
 	// id answers them as if the request had no others, and may postpone some again. The indexes ascend, and count the
@@ -315,8 +315,10 @@ type GenerationSchema struct {
 	Generation uint64                 `protobuf:"varint,1,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The last of Schema.change_generations that is at most generation.
 	SchemaGeneration uint64 `protobuf:"varint,2,opt,name=schema_generation,json=schemaGeneration,proto3" json:"schema_generation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set if generation has format version 5 or later. See StoreControl.
+	HasFormat_5   bool `protobuf:"varint,3,opt,name=has_format_5,json=hasFormat5,proto3" json:"has_format_5,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GenerationSchema) Reset() {
@@ -361,6 +363,13 @@ func (x *GenerationSchema) GetSchemaGeneration() uint64 {
 		return x.SchemaGeneration
 	}
 	return 0
+}
+
+func (x *GenerationSchema) GetHasFormat_5() bool {
+	if x != nil {
+		return x.HasFormat_5
+	}
+	return false
 }
 
 // Lookup reads rows of one key. Rows that are absent or deleted are left out. A replica that ignores version_limit and
@@ -1143,9 +1152,11 @@ type SearchQuery struct {
 	// If not 0: the result may end after this many hits, although k is larger. The other shards probably have the rest.
 	HitLimit uint32 `protobuf:"varint,14,opt,name=hit_limit,json=hitLimit,proto3" json:"hit_limit,omitempty"`
 	// That of shards, as in ShardIdentity.
-	SplitCount    uint32 `protobuf:"varint,20,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SplitCount uint32 `protobuf:"varint,20,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
+	// The host sets it for its backend if generation precedes format version 5. The answer is then that of release d64f3d93.
+	IsBeforeFormat_5 bool `protobuf:"varint,21,opt,name=is_before_format_5,json=isBeforeFormat5,proto3" json:"is_before_format_5,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SearchQuery) Reset() {
@@ -1281,6 +1292,13 @@ func (x *SearchQuery) GetSplitCount() uint32 {
 		return x.SplitCount
 	}
 	return 0
+}
+
+func (x *SearchQuery) GetIsBeforeFormat_5() bool {
+	if x != nil {
+		return x.IsBeforeFormat_5
+	}
+	return false
 }
 
 // KeywordWeights are the corpus statistics by which a text has ranked. The gateway scores own documents with them.
@@ -1779,12 +1797,14 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\a \x01(\x04R\thistoryId\x125\n" +
 	"\aschemas\x18\b \x03(\v2\x1b.genpin.v1.GenerationSchemaR\aschemas\x12+\n" +
-	"\x11postponed_queries\x18\t \x03(\rR\x10postponedQueries\"_\n" +
+	"\x11postponed_queries\x18\t \x03(\rR\x10postponedQueries\"\x81\x01\n" +
 	"\x10GenerationSchema\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
 	"generation\x12+\n" +
-	"\x11schema_generation\x18\x02 \x01(\x04R\x10schemaGeneration\"\xf7\x01\n" +
+	"\x11schema_generation\x18\x02 \x01(\x04R\x10schemaGeneration\x12 \n" +
+	"\fhas_format_5\x18\x03 \x01(\bR\n" +
+	"hasFormat5\"\xf7\x01\n" +
 	"\x06Lookup\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1858,7 +1878,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x12scanned_through_id\x18\n" +
 	" \x01(\fR\x10scannedThroughId\x12#\n" +
 	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
-	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\x8b\x04\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xb8\x04\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1879,7 +1899,8 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x04text\x18\r \x01(\tR\x04text\x12\x1b\n" +
 	"\thit_limit\x18\x0e \x01(\rR\bhitLimit\x12\x1f\n" +
 	"\vsplit_count\x18\x14 \x01(\rR\n" +
-	"splitCount\"M\n" +
+	"splitCount\x12+\n" +
+	"\x12is_before_format_5\x18\x15 \x01(\bR\x0fisBeforeFormat5\"M\n" +
 	"\x0eKeywordWeights\x12%\n" +
 	"\x0eaverage_length\x18\x01 \x01(\x02R\raverageLength\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x02R\x05terms\"J\n" +

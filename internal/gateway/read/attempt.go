@@ -99,6 +99,8 @@ type attempt struct {
 
 	// schemaGeneration identifies the schema of the attempt's generation, once a replica has answered.
 	schemaGeneration uint64
+	// hasFormat5 says whether that generation has format version 5, once a replica has answered.
+	hasFormat5 bool
 	// features holds the encoded GetContextResponse.features, with packed rows.
 	features []byte
 	// hasFeatureMark is set if a row of features is the mark of an invalid item.
@@ -120,6 +122,7 @@ func (r *Read) Start(generation uint64, stores Stores, workspace *Workspace) *ap
 	r.DiscardResults()
 	r.Generation = generation
 	r.schemaGeneration = 0
+	r.hasFormat5 = false
 	r.hasFeatureMark = false
 	r.stores = stores
 	r.workspace = workspace

@@ -71,6 +71,9 @@ func (r *Read) startWalk(p part, query walk.Query) *apierror.Error {
 }
 
 func (r *Read) addHostWalk(p part, result []byte) *apierror.Error {
+	if !r.hasFormat5 {
+		r.getWalker(p).UseFormat4Times()
+	}
 	// A result with an error never gets here.
 	if hostError, isValid := r.getWalker(p).AddHostResult(result); hostError != nil || !isValid {
 		return ErrProtocol
@@ -79,6 +82,9 @@ func (r *Read) addHostWalk(p part, result []byte) *apierror.Error {
 }
 
 func (r *Read) addWalkLookup(query Query, result *storewire.LookupResult) *apierror.Error {
+	if !r.hasFormat5 {
+		r.getWalker(query.part).UseFormat4Times()
+	}
 	if !r.getWalker(query.part).AddResult(int(query.index), result) {
 		return ErrProtocol
 	}

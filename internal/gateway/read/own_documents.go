@@ -187,6 +187,7 @@ func (r *Read) scoreOwnDocuments() (rankings [rankingCount][]rankedDocument, err
 	if err := search.UnmarshalVTUnsafe(d.own.search); err != nil {
 		return rankings, err
 	}
+	search.IsBeforeFormat_5 = !r.hasFormat5
 	isMatch, refusal := predicate.CompileSearch(search)
 	if refusal != nil {
 		return rankings, refusal

@@ -43,7 +43,7 @@ func (r *request) isHybrid() bool { return r.hasRanking(keywordRanking) && r.has
 
 func (r *request) checkText() (err *apierror.Error) {
 	if r.documentQuery.Text != "" {
-		r.terms, err = keyword.ParseQuery("documents.text", r.documentQuery.Text)
+		r.terms, err = keyword.CurrentRules.ParseQuery("documents.text", r.documentQuery.Text)
 	}
 	return err
 }
@@ -54,7 +54,12 @@ func (r *Read) newKeywordScorer() (*keyword.Scorer, error) {
 	if err := weights.UnmarshalVT(r.documents.own.keywordWeights); err != nil {
 		return nil, err
 	}
-	return keyword.NewScorer(r.terms, keyword.Weights{AverageLength: weights.AverageLength, Terms: weights.Terms})
+	rules := keyword.SelectRules(!r.hasFormat5)
+	terms, refusal := rules.ParseQuery("documents.text", r.documentQuery.Text)
+	if refusal != nil {
+		return nil, refusal
+	}
+	return rules.NewScorer(terms, keyword.Weights{AverageLength: weights.AverageLength, Terms: weights.Terms})
 }
 
 // compareCandidates is the order of an answer: an own document precedes a shared one with its id and score.

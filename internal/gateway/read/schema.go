@@ -24,7 +24,9 @@ type SchemaSource interface {
 
 // RecordSchema notes the schema that a replica's response gives for the generation of the attempt.
 func (r *Read) RecordSchema(schemas storewire.GenerationSchemas) {
-	r.schemaGeneration = max(r.schemaGeneration, schemas.FindSchemaGeneration(r.Generation))
+	listed := schemas.FindSchema(r.Generation)
+	r.schemaGeneration = max(r.schemaGeneration, listed.SchemaGeneration)
+	r.hasFormat5 = r.hasFormat5 || listed.HasFormat5
 }
 
 // ApplyCachedSchema checks a delivered read against the schema of its generation, and may set Err. It does not block.

@@ -87,6 +87,7 @@ func GetControlChange(cut *outboxpb.Cut, store genpinv1.Store) *genpinv1.StoreCo
 		return nil
 	}
 	control := &genpinv1.StoreControl{Schema: cut.Schema, Lineage: cut.Lineage, OpenGeneration: cut.OpenGeneration, FormatVersion: cut.FormatVersion}
+	control.Format_5Generation = cut.Format_5Generation
 	control.ErasureGeneration = cut.Erasure.GetRoundGeneration()
 	if backfill := FindBackfill(cut, store); IsOpen(backfill) {
 		control.BackfillGeneration = backfill.BeginGeneration
@@ -113,7 +114,7 @@ func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema, currentLineage
 		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
 		Sources: head.Sources, Span: head.Span, PartialEntry: head.PartialEntry,
 		DeliveredGeneration: head.DeliveredGeneration, RestoreGeneration: head.RestoreGeneration, PausedStores: head.PausedStores,
-		FormatVersion: head.FormatVersion, Erasure: head.Erasure,
+		FormatVersion: head.FormatVersion, Format_5Generation: head.Format_5Generation, Erasure: head.Erasure,
 	}}
 }
 
@@ -276,6 +277,9 @@ func (d *Draft) OpenCluster() {
 
 // RaiseFormat raises the format version to version, unless it is that high. Every node must support version.
 func (d *Draft) RaiseFormat(version uint32) {
+	if d.Cut.FormatVersion < format.V5 && version >= format.V5 {
+		d.Cut.Format_5Generation = d.Cut.Generation
+	}
 	if version > d.Cut.FormatVersion {
 		d.Cut.FormatVersion = version
 		d.changeControl(Stores...)

@@ -29,14 +29,15 @@ func (p *pendingSearch) searchKeywords(stores []*Store) {
 		query.Indexes = append(query.Indexes, &k.Index)
 		result.InvalidDocumentCount += uint64(store.documentCounts[markedDocument].getCount(query.Generation))
 	}
-	terms, refusal := keyword.ParseQuery("text", p.request.Text)
+	rules := keyword.SelectRules(p.request.IsBeforeFormat_5)
+	terms, refusal := rules.ParseQuery("text", p.request.Text)
 	if refusal != nil {
 		*result = Result{Err: refusal}
 		return
 	}
 	weights := statistics.ComputeWeights(terms)
 	result.KeywordWeights = &genpinv1.KeywordWeights{AverageLength: weights.AverageLength, Terms: weights.Terms}
-	if query.Scorer, result.Err = keyword.NewScorer(terms, weights); result.Err != nil {
+	if query.Scorer, result.Err = rules.NewScorer(terms, weights); result.Err != nil {
 		return
 	}
 	var hits []vector.Hit

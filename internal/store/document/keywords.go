@@ -42,6 +42,7 @@ func (s *Store) setKeywordsLocked(newest *genpinv1.Schema) error {
 		return nil
 	}
 	k := &keywordIndex{firstGeneration: newest.Keywords.FirstGeneration, isBuilt: make(chan struct{})}
+	k.SetFormat5Generation(s.format5Generation)
 	if s.lastDocumentGeneration == 0 {
 		close(k.isBuilt)
 		s.keywords.Store(k)

@@ -3,6 +3,7 @@ package document
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/mvcc"
@@ -22,7 +23,9 @@ func (s *Store) SetSchema(newest *genpinv1.Schema) error {
 		return mvcc.ErrClosed
 	}
 	vectorEnds := map[string]uint64{}
-	for _, described := range schema.ListVectors(newest) {
+	vectors := schema.ListVectors(newest)
+	s.vectorSchemas.Store(&vectors)
+	for _, described := range vectors {
 		if err := s.setVectorLocked(described); err != nil {
 			return fmt.Errorf("document schema: vector %q: %w", described.Name, err)
 		}
@@ -36,6 +39,34 @@ func (s *Store) SetSchema(newest *genpinv1.Schema) error {
 	}
 	s.vectorEnds = vectorEnds
 	return s.setKeywordsLocked(newest)
+}
+
+// SetFormat5Generation takes the result of StoreControl.FindFormat5Generation. It must precede the first put if a search
+// can have is_before_format_5.
+func (s *Store) SetFormat5Generation(generation uint64) {
+	s.format5Generation = generation
+	if k := s.keywords.Load(); k != nil {
+		k.SetFormat5Generation(generation)
+	}
+}
+
+// findRecall returns the recall that the schema of generation has for the vector called name, or 0.
+func (s *Store) findRecall(name string, generation uint64) (recall float64) {
+	vectors := s.vectorSchemas.Load()
+	if vectors == nil {
+		return 0
+	}
+	for _, described := range *vectors {
+		if described.Name != name {
+			continue
+		}
+		for _, change := range slices.Backward(described.RecallChanges) {
+			if change.FirstGeneration <= generation {
+				return change.Recall
+			}
+		}
+	}
+	return 0
 }
 
 // announceRecall tells the index of a vector, if it has one, whether the schema asks for approximate searches.

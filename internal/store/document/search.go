@@ -230,7 +230,7 @@ func (p *pendingSearch) begin(query Query, result *Result) {
 		return
 	}
 	if request.Predicate != nil {
-		program, err := predicate.Compile("predicate", request.Predicate, predicate.InSearchQuery)
+		program, err := predicate.CompileQuery(request)
 		if err != nil {
 			result.Err = err
 			return

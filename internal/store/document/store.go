@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/bilmora/genpin/internal/mvcc"
+	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/vector"
 	"github.com/bilmora/genpin/internal/wait"
@@ -55,6 +56,8 @@ type Store struct {
 	lastWriteGeneration atomic.Uint64
 	// keywords is nil until the schema has them.
 	keywords atomic.Pointer[keywordIndex]
+	// vectorSchemas has the vectors of the newest schema. It is nil before the first.
+	vectorSchemas atomic.Pointer[[]*schema.Vector]
 
 	// mutex guards the following fields and orders the changes of the floor of rows.
 	mutex     sync.Mutex
@@ -71,6 +74,8 @@ type Store struct {
 	importState importState
 	// lastDocumentGeneration is the newest generation of an applied or imported put or delete of a shared document.
 	lastDocumentGeneration uint64
+	// format5Generation is the last argument of SetFormat5Generation.
+	format5Generation uint64
 	// generationDelay is the time for which the backfill mutations of pacedGeneration have been delayed.
 	pacedGeneration uint64
 	generationDelay time.Duration

@@ -58,9 +58,15 @@ func (a *shardAccess) admitQuery(generation uint64) bool {
 	}
 	a.oldestGeneration = min(a.oldestGeneration, generation)
 	a.queryCount++
-	schemaGeneration := schema.FindGeneration(a.view.Control.GetSchema(), generation)
-	if schemaGeneration != 0 && a.schemas.FindSchemaGeneration(generation) == 0 {
-		*a.schemas = append(*a.schemas, storewire.GenerationSchema{Generation: generation, SchemaGeneration: schemaGeneration})
+	if a.schemas.FindSchema(generation).Generation != 0 {
+		return true
+	}
+	described := storewire.GenerationSchema{
+		Generation: generation, SchemaGeneration: schema.FindGeneration(a.view.Control.GetSchema(), generation),
+		HasFormat5: generation >= a.view.Control.FindFormat5Generation(),
+	}
+	if described.SchemaGeneration != 0 || described.HasFormat5 {
+		*a.schemas = append(*a.schemas, described)
 	}
 	return true
 }
@@ -198,6 +204,11 @@ func (a *readAttempt) GetReader(key []byte, generation uint64) mvcc.Reader {
 		return nil
 	}
 	return access.engine
+}
+
+// HasFormat5 implements walk.Source.
+func (a *readAttempt) HasFormat5(generation uint64) bool {
+	return a.schemas.FindSchema(generation).HasFormat5
 }
 
 // describeRefusal returns the error of a query that a shard's admitQuery refused.
@@ -344,6 +355,7 @@ func (a *readAttempt) admitSearch(query *genpinv1.SearchQuery) *genpinv1.Error {
 	if err := checkRestrictions(a.shards[indexes[0]].view.Control.GetSchema(), query); err != nil {
 		return a.recordError(int(indexes[0]), err)
 	}
+	query.IsBeforeFormat_5 = !a.HasFormat5(query.Generation)
 	a.searches = append(a.searches, Search{Query: query, Backends: a.backends[start:], shardIndexes: indexes})
 	return nil
 }

@@ -192,5 +192,8 @@ func (d *dataset) setSchema(control *genpinv1.StoreControl) error {
 	if d.documents == nil {
 		return nil
 	}
+	if control != nil {
+		d.documents.SetFormat5Generation(control.FindFormat5Generation())
+	}
 	return d.documents.SetSchema(control.GetSchema())
 }
