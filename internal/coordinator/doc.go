@@ -40,7 +40,8 @@
 // A lease is recorded nowhere. A gateway grants one only on a generation that was the newest at most grant_window ago,
 // and it lasts lease_ttl. So the floor may pass a generation once its successor has been published for the retention
 // window: the sum of those two and a margin. Retained history then depends on the write rate, not on the readers, and
-// leases outlive gateways and coordinators.
+// leases outlive gateways and coordinators. The window is replicated state: the longest that the settings of the leader
+// and the gateways need, until the leases of a longer one have expired (lease_window.go).
 //
 // Every member notes on its monotonic clock when it applied each publication, so a new leader goes on raising the floor.
 // Any error in those times makes them late, which only retains more. A restarted member copies them from its peers. If

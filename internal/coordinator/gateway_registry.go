@@ -12,6 +12,8 @@ import (
 type confirmStream struct {
 	gateway                string
 	requestID, confirmedID atomic.Uint64
+	// window is the retention window of the gateway's settings, in nanoseconds.
+	window atomic.Uint64
 	// checkedID is requestID at the last call of listActiveGateways.
 	checkedID uint64
 }
@@ -35,7 +37,16 @@ func (r *gatewayRegistry) addStream(gateway string) *confirmStream {
 func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1.ConfirmRequest) {
 	stream.requestID.Store(request.Id)
 	stream.confirmedID.Store(request.ConfirmedId)
+	stream.window.Store(request.RetentionWindowNs)
 	r.silentCheckCount.Store(0)
+}
+
+// findLongestWindow returns the longest retention window that a connected gateway needs, or 0.
+func (r *gatewayRegistry) findLongestWindow() (longest time.Duration) {
+	for key := range r.streams.Range {
+		longest = max(longest, time.Duration(key.(*confirmStream).window.Load()))
+	}
+	return longest
 }
 
 // listActiveGateways returns the gateways that have sent a request since the previous call, which must have returned.

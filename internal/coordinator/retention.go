@@ -20,13 +20,22 @@ const (
 	ageRequestInterval = 100 * time.Millisecond
 )
 
-// computeAllowedFloor applies a shortened window only once the leases of the previous one have expired.
-func (c *coordinator) computeAllowedFloor() uint64 {
-	now, window := c.getTime(), c.node.Config.GetRetentionWindow()
-	if now <= c.longestWindow {
-		window = c.longestWindow
+// getLocalWindow applies a shortened setting only once the leases of the previous one have expired. It is all that a
+// member has below format version 5.
+func (c *coordinator) getLocalWindow() time.Duration {
+	if c.getTime() <= c.longestWindow {
+		return c.longestWindow
 	}
-	return min(c.stateMachine.computeFloor(now, window), c.stateMachine.getNamedSnapshots().list.getMaxFloor())
+	return c.node.Config.GetRetentionWindow()
+}
+
+// getWindow returns how long this member retains a superseded generation.
+func (c *coordinator) getWindow() time.Duration {
+	return max(c.getLocalWindow(), c.stateMachine.getWindow())
+}
+
+func (c *coordinator) computeAllowedFloor() uint64 {
+	return min(c.stateMachine.computeFloor(c.getTime(), c.getWindow()), c.stateMachine.getNamedSnapshots().list.getMaxFloor())
 }
 
 func (c *coordinator) getWindowPath() string {

@@ -437,6 +437,11 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetentionWindowNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionWindowNs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ConfirmedId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedId))
 		i--
@@ -489,6 +494,13 @@ func (m *ConfirmResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetentionWindowNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionWindowNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.Voters != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Voters))
@@ -1428,6 +1440,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	if m.ConfirmedId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedId))
 	}
+	if m.RetentionWindowNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionWindowNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1474,6 +1489,9 @@ func (m *ConfirmResponse) SizeVT() (n int) {
 	}
 	if m.Voters != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Voters))
+	}
+	if m.RetentionWindowNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionWindowNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2920,6 +2938,25 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionWindowNs", wireType)
+			}
+			m.RetentionWindowNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionWindowNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3247,6 +3284,25 @@ func (m *ConfirmResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Voters |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionWindowNs", wireType)
+			}
+			m.RetentionWindowNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionWindowNs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6046,6 +6102,25 @@ func (m *ConfirmRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionWindowNs", wireType)
+			}
+			m.RetentionWindowNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionWindowNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6373,6 +6448,25 @@ func (m *ConfirmResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Voters |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetentionWindowNs", wireType)
+			}
+			m.RetentionWindowNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetentionWindowNs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -66,6 +66,8 @@ type Confirmer[T Tag] struct {
 	connect    fanout.ConnectFunc
 	handler    Handler[T]
 	getMembers func() membership.Cluster
+	// retentionWindow is that of the gateway's settings.
+	retentionWindow time.Duration
 	// members are those of the coordinators' view with viewVersion.
 	members     []*member
 	viewVersion uint64
@@ -90,14 +92,17 @@ type Confirmer[T Tag] struct {
 }
 
 // New connects to the coordinators that getMembers names. The Confirmer follows its later results in CheckMembers.
-func New[T Tag](getMembers func() membership.Cluster, connect fanout.ConnectFunc, handler Handler[T], now time.Duration) *Confirmer[T] {
+func New[T Tag](
+	getMembers func() membership.Cluster, connect fanout.ConnectFunc, handler Handler[T], retentionWindow, now time.Duration,
+) *Confirmer[T] {
 	c := &Confirmer[T]{
-		now:         now,
-		connect:     connect,
-		handler:     handler,
-		getMembers:  getMembers,
-		quorum:      selection.NewQuorum(0),
-		confirmedAt: selection.Never,
+		now:             now,
+		retentionWindow: retentionWindow,
+		connect:         connect,
+		handler:         handler,
+		getMembers:      getMembers,
+		quorum:          selection.NewQuorum(0),
+		confirmedAt:     selection.Never,
 	}
 	c.followMembers()
 	return c
@@ -209,6 +214,7 @@ func (c *Confirmer[T]) SendRound() (messageCount int) {
 func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
 	c.request = wire.AppendVarint(c.request[:0], fieldnumber.ConfirmRequestID, c.quorum.BeginRound(c.now))
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestConfirmedID, c.quorum.GetConfirmedID())
+	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestRetentionWindowNs, uint64(c.retentionWindow))
 	if c.needsHead {
 		c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestNeedsHead, 1)
 		c.needsHead = false
@@ -261,6 +267,9 @@ func (c *Confirmer[T]) handleAnswer(index int, answer *genpinv1.ConfirmResponse)
 	}
 	c.confirmedAt, confirmation.ReceivedAt = c.now, c.now
 	confirmation.Leader = int(c.members[confirmation.Leader].specification.ID)
+	if confirmation.RetentionWindow != 0 {
+		confirmation.LeaseReduction = max(c.retentionWindow-confirmation.RetentionWindow, 0)
+	}
 	c.latency.AddSample(c.now - confirmation.NewestAt)
 	c.handler.HandleConfirmation(confirmation)
 	// The handler may append waiters, but they are too recent for this confirmation.

@@ -20,6 +20,9 @@ type Confirmation struct {
 	Sources *genpinv1.SourceList
 	// ReceivedAt is when the last confirming answer arrived. The caller of AddAnswer sets it.
 	ReceivedAt time.Duration
+	// RetentionWindow is the leader's, or 0. LeaseReduction is by how much the gateway's own exceeds it, which a
+	// Confirmer sets.
+	RetentionWindow, LeaseReduction time.Duration
 	// Leader is the index of the leader's answer. A Confirmer replaces it by the leader's member id.
 	Leader int
 }
@@ -128,6 +131,7 @@ func (q *Quorum) AddAnswer(member int, answer *genpinv1.ConfirmResponse) (confir
 		}
 		q.confirmedAt, q.leader, isNew = newestAt, leader, true
 		confirmation = Confirmation{Publication: leaderAnswer.Publication, NewestAt: newestAt, FreshAt: Never, Leader: leader}
+		confirmation.RetentionWindow = time.Duration(leaderAnswer.RetentionWindowNs)
 		staleness := leaderAnswer.Staleness
 		if confirmation.Sources = leaderAnswer.Sources; len(confirmation.Sources.GetSources()) > 0 {
 			staleness = leaderAnswer.EventStaleness

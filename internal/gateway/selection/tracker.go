@@ -43,7 +43,9 @@ type record struct {
 // Tracker is a gateway's knowledge of publication.
 type Tracker struct {
 	leaseTTL, grantWindow time.Duration
-	hasShardPassed        ShardProgressFunc
+	// leaseReduction is that of the latest confirmation.
+	leaseReduction time.Duration
+	hasShardPassed ShardProgressFunc
 	// siteTiming is nil in a cluster without sites.
 	siteTiming *timing.Profile
 
@@ -184,6 +186,7 @@ func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
 	}
 	t.isUnconfirmed = false
 	t.ObservePublication(confirmation.Publication)
+	t.leaseReduction = confirmation.LeaseReduction
 	generation := confirmation.Publication.PublishedGeneration
 	if t.historyError != nil || generation == 0 {
 		return
@@ -267,7 +270,7 @@ func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant
 		grant.IsStalenessKnown = true
 	case pin.Lease == 0:
 		// A default read was confirmed after it arrived.
-		grant.LeaseDuration = t.leaseTTL
+		grant.LeaseDuration = max(t.leaseTTL-t.leaseReduction, 0)
 	}
 	return grant
 }

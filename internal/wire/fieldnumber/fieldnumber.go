@@ -12,6 +12,7 @@ const (
 	ConfirmRequestID                       = 1
 	ConfirmRequestNeedsHead                = 2
 	ConfirmRequestConfirmedID              = 3
+	ConfirmRequestRetentionWindowNs        = 4
 	ContextRequestBatchRequests            = 1
 	ContextRequestID                       = 1
 	ContextRequestRequest                  = 3
