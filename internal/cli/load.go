@@ -115,10 +115,13 @@ func (f loadFlags) newGroupMapping(columnNames []string) (*mapping.Table, error)
 	featureNames := slices.DeleteFunc(slices.Clone(columnNames), func(name string) bool {
 		return strings.Contains(f.idTemplate, "{"+name+"}")
 	})
-	if len(featureNames) == 0 {
+	if columnNames != nil && len(featureNames) == 0 {
 		return nil, fmt.Errorf("the input has only the columns %q, which are in --id", columnNames)
 	}
 	features := map[string]any{"group": f.group, "id": f.idTemplate, "columns": featureNames}
+	if columnNames == nil {
+		features["columns"] = "all"
+	}
 	// JSON is YAML, and quotes every name.
 	content, err := json.Marshal(map[string]any{"tables": []any{map[string]any{"table": f.group, "features": []any{features}}}})
 	if err != nil {
@@ -151,7 +154,9 @@ func (p *loadProgress) BeginPhase(activity string, rowCount int64) {
 func (p *loadProgress) AddRows(count int) { _ = p.bar.Add(count) }
 
 func (p *loadProgress) Warn(message string) {
-	_ = p.bar.Clear()
+	if p.bar != nil {
+		_ = p.bar.Clear()
+	}
 	slog.New(newLogHandler(p.command, slog.LevelWarn)).Warn(message)
 }
 

@@ -4,22 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/capture/mapping"
-	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/tablefile"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
 const (
-	// maxPendingChunkCount chunks cover the time that one takes to be committed and cut.
-	maxPendingChunkCount = limits.MaxPipelinedChunks / 2
-	retryInterval        = 250 * time.Millisecond
+	retryInterval = 250 * time.Millisecond
+	// renewalInterval keeps the backfills from expiring while the input is checked.
+	renewalInterval = time.Minute
 )
 
 // retryCall repeats call while its error is transient.
@@ -32,110 +28,117 @@ func retryCall[Result any](ctx context.Context, call func() (Result, error)) (Re
 	}
 }
 
-// runBackfills saves the rows with one backfill of each store. Chunk n of each has the events of batch n, so the
-// backfills themselves record how far an earlier run has come. replacedGroup may be empty.
-func (l *loader) runBackfills(ctx context.Context, stores []genpinv1.Store, replacedGroup string) error {
-	var backfills []*genpinv1.BackfillState
-	for _, store := range stores {
-		backfill, err := l.beginBackfill(ctx, store, replacedGroup)
+// backfillSet is the backfills of one load, one for each store. The first is the primary: it begins first and ends last,
+// and the others are named after it. So a later run resumes either all of them or none.
+type backfillSet struct {
+	*Options
+	stores []genpinv1.Store
+	// replacedGroup is empty unless the only backfill replaces that group.
+	replacedGroup string
+	// The name of an ended backfill cannot be used again, so the primary has namePrefix and loadNumber.
+	namePrefix string
+	loadNumber int
+	// states has those that are open. It lacks the ones that an earlier run has finished.
+	states []*genpinv1.BackfillState
+}
+
+// begin resumes the open backfills of this load, or begins them as soon as their stores have no others.
+func (s *backfillSet) begin(ctx context.Context) error {
+	for len(s.states) == 0 {
+		s.loadNumber++
+		primary, err := s.waitToBegin(ctx, s.stores[0], fmt.Sprint(s.namePrefix, "-", s.loadNumber))
 		if err != nil {
 			return err
 		}
-		backfills = append(backfills, backfill)
-	}
-	err := l.stageChunks(ctx, backfills)
-	isCancelled := errors.Is(err, tablefile.ErrInputChanged)
-	if err != nil && !isCancelled {
-		return fmt.Errorf("%w\nrepeat the command with the same input to continue the load", err)
-	}
-	for _, backfill := range backfills {
-		request := &genpinv1.EndBackfillRequest{
-			Store: backfill.Store, BeginGeneration: backfill.BeginGeneration, HistoryId: backfill.HistoryId, Cancel: isCancelled,
+		if primary == nil {
+			continue
 		}
-		ended, err := retryCall(ctx, func() (*genpinv1.BackfillState, error) { return l.Client.EndBackfill(ctx, request) })
-		if err != nil {
-			return fmt.Errorf("%w\nthe load may have finished; repeating the command is safe", err)
+		s.states = append(s.states, primary)
+		for _, store := range s.stores[1:] {
+			state, err := s.waitToBegin(ctx, store, fmt.Sprint(primary.Name, "-", primary.BeginGeneration))
+			if err != nil {
+				return err
+			}
+			if state != nil {
+				s.states = append(s.states, state)
+			}
 		}
-		l.result.Generation = ended.EndGeneration
-		l.result.SessionToken = ended.SessionToken
+		if len(s.states) < len(s.stores) && decodeChunkPosition(primary).eventCount != allEvents {
+			// A backfill was cancelled or has expired, and with it the record of the live writes.
+			if _, err := s.end(ctx, true); err != nil {
+				return err
+			}
+		}
 	}
-	return err
+	return nil
 }
 
-// beginBackfill resumes the open backfill of this input, or begins one as soon as the store has no other.
-func (l *loader) beginBackfill(ctx context.Context, store genpinv1.Store, replacedGroup string) (*genpinv1.BackfillState, error) {
-	lastWarning := ""
-	// The name of an ended backfill cannot be used again, so the loads of one input are numbered.
-	for loadNumber := 1; ; {
-		name := fmt.Sprint(l.formatName(), "-", loadNumber)
-		backfill, err := retryCall(ctx, func() (*genpinv1.BackfillState, error) {
-			if replacedGroup != "" {
-				return l.Client.BeginReplacement(ctx, replacedGroup, name)
+// waitToBegin returns nil if the backfill with name has ended.
+func (s *backfillSet) waitToBegin(ctx context.Context, store genpinv1.Store, name string) (*genpinv1.BackfillState, error) {
+	for lastWarning := ""; ; {
+		state, err := retryCall(ctx, func() (*genpinv1.BackfillState, error) {
+			if s.replacedGroup != "" {
+				return s.Client.BeginReplacement(ctx, s.replacedGroup, name)
 			}
-			return l.Client.BeginBackfill(ctx, store, name)
+			return s.Client.BeginBackfill(ctx, store, name)
 		})
 		switch reason := apierror.GetReason(err); {
-		case reason == apierror.BackfillEnded, err == nil && backfill.Phase != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN:
-			loadNumber++
-		case reason == apierror.BackfillConflict:
-			if warning := apierror.FromError(err).Message; warning != lastWarning {
-				lastWarning = warning
-				l.Progress.Warn("waiting: " + warning)
-			}
-			if wait.Sleep(ctx, retryInterval) != nil {
-				return nil, err
-			}
-		default:
-			return backfill, err
+		case reason == apierror.BackfillEnded, err == nil && state.Phase != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN:
+			return nil, nil
+		case reason != apierror.BackfillConflict:
+			return state, err
+		}
+		if warning := apierror.FromError(err).Message; warning != lastWarning {
+			lastWarning = warning
+			s.Progress.Warn("waiting, and the rows will overwrite what is written until the wait ends: " + warning)
+		}
+		if wait.Sleep(ctx, retryInterval) != nil {
+			return nil, err
 		}
 	}
 }
 
-func (l *loader) stageChunks(ctx context.Context, backfills []*genpinv1.BackfillState) error {
-	calls, callContext := errgroup.WithContext(ctx)
-	// pending has a channel for each of the last chunks. Waiting for the oldest bounds how far any is sent ahead.
-	var pending []chan struct{}
-	err := l.saveRows(callContext, func(batch *convertedBatch) error {
-		for _, backfill := range backfills {
-			if batch.number < backfill.NextSequence {
-				continue
-			}
-			chunk := &genpinv1.BackfillChunk{
-				Store: backfill.Store, BeginGeneration: backfill.BeginGeneration, HistoryId: backfill.HistoryId, Sequence: batch.number,
-			}
-			for _, event := range batch.events {
-				if len(backfills) == 1 || mapping.GetPutKey(event).GetStore() == backfill.Store {
-					chunk.Events = append(chunk.Events, event)
-				}
-			}
-			if len(pending) == maxPendingChunkCount {
-				if err := wait.Receive(callContext, pending[0]); err != nil {
-					return err
-				}
-				pending = pending[1:]
-			}
-			staged := make(chan struct{})
-			pending = append(pending, staged)
-			calls.Go(func() error {
-				defer close(staged)
-				return l.stageChunk(callContext, chunk)
-			})
+// renewUntilDone returns when ctx ends. A failure shows when the next chunk is staged.
+func (s *backfillSet) renewUntilDone(ctx context.Context) {
+	for wait.Sleep(ctx, renewalInterval) == nil {
+		for _, state := range s.states {
+			_, _ = s.Client.BeginBackfill(ctx, state.Store, state.Name)
 		}
-		return nil
-	})
-	// A failed call is the cause of a cancelled read.
-	if callErr := calls.Wait(); callErr != nil {
-		return callErr
 	}
-	return err
 }
 
-// stageChunk also repeats a chunk that has overtaken its predecessor, which another call is still repeating.
-func (l *loader) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) error {
-	for {
-		_, err := retryCall(ctx, func() (*genpinv1.BackfillState, error) { return l.Client.StageBackfillChunk(ctx, chunk) })
-		if apierror.GetReason(err) != apierror.SequenceGap || wait.Sleep(ctx, retryInterval) != nil {
-			return err
+// end finishes or cancels the backfills, and returns the primary's final state. It outlasts an interruption by
+// CallTimeout, because only its result tells whether a repetition would be a new load.
+func (s *backfillSet) end(ctx context.Context, isCancelled bool) (ended *genpinv1.BackfillState, err error) {
+	callContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		_ = wait.Sleep(callContext, s.CallTimeout)
+		cancel()
+	})()
+	for _, state := range slices.Backward(s.states) {
+		request := &genpinv1.EndBackfillRequest{
+			Store: state.Store, BeginGeneration: state.BeginGeneration, HistoryId: state.HistoryId, Cancel: isCancelled,
+		}
+		ended, err = retryCall(callContext, func() (*genpinv1.BackfillState, error) { return s.Client.EndBackfill(callContext, request) })
+		if err != nil {
+			return nil, err
 		}
 	}
+	s.states = nil
+	return ended, nil
+}
+
+// abandon cancels the backfills after cause has ended a run that staged no row, unless another run has claimed them.
+func (s *backfillSet) abandon(ctx context.Context, cause error) error {
+	if len(s.states) == 0 {
+		return cause
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.CallTimeout)
+	defer cancel()
+	primary, err := s.Client.BeginBackfill(ctx, s.states[0].Store, s.states[0].Name)
+	if err == nil && len(primary.ResumePosition) == 0 {
+		_, err = s.end(ctx, true)
+	}
+	return errors.Join(cause, err)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
@@ -73,7 +74,14 @@ func (l *loader) commitDocuments(ctx context.Context, producer *client.Producer,
 		if batch.number <= stagedBatchCount {
 			return nil
 		}
-		return producer.StageWithPosition(ctx, events, encodePosition(sweeper, batch.number))
+		// The position advances with the batch's last part. A resumed run may stage the earlier ones again.
+		parts := splitEvents(events)
+		for ; len(parts) > 1; parts = parts[1:] {
+			if err := producer.StageWithPosition(ctx, parts[0], encodePosition(sweeper, batch.number-1)); err != nil {
+				return err
+			}
+		}
+		return producer.StageWithPosition(ctx, slices.Concat(parts...), encodePosition(sweeper, batch.number))
 	})
 	if err != nil {
 		return err

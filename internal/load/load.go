@@ -1,8 +1,8 @@
 // Package load saves the rows of Parquet, CSV and JSON Lines files in a cluster.
 //
 // A load reads its files to find the columns' kinds, again to check every row, and once more to save them. So a file
-// with a bad row changes nothing. The check also gives a digest of the rows and the mapping, which names the load in the
-// cluster: a run with the same input continues an interrupted one.
+// with a bad row changes nothing. The check also gives a digest of the rows and the mapping, by which a run with the same
+// input continues an interrupted one. The backfills begin before the first read, so that they record the live writes.
 package load
 
 import (
@@ -10,11 +10,15 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/tablefile"
 )
 
@@ -25,7 +29,8 @@ type Options struct {
 	CallTimeout time.Duration
 	// Locations are paths or s3:// URLs, of files or directories.
 	Locations []string
-	// SelectMapping returns the mapping for files that have the named columns.
+	// SelectMapping returns the mapping for files that have the named columns. Before the files are read, columnNames
+	// is nil, and only the templates of the result count.
 	SelectMapping func(columnNames []string) (*mapping.Table, error)
 	// IsReplacement makes the mapping's one feature group, or its documents, exactly the files, in one generation.
 	IsReplacement bool
@@ -60,6 +65,8 @@ type loader struct {
 	// schema has what the mapping needs.
 	schema    *genpinv1.Schema
 	keySpaces []mapping.KeySpace
+	// backfills is nil for a replacement of documents.
+	backfills *backfillSet
 	// digest identifies the rows that were checked, and the mapping.
 	digest uint64
 	// batchDigests has the digest of each checked batch.
@@ -70,43 +77,90 @@ type loader struct {
 // Run loads the files. After an error, or the end of ctx, another run with the same input continues the load.
 func Run(ctx context.Context, options Options) (Result, error) {
 	l := &loader{Options: options}
-	current, err := l.prepare(ctx)
-	if err != nil {
-		return Result{}, err
+	input, err := tablefile.ListInput(ctx, l.Locations)
+	if err == nil {
+		err = l.planBackfills(input)
 	}
-	save, err := l.selectWriter()
-	if err != nil {
-		return Result{}, err
-	}
-	if err := l.checkRows(ctx); err != nil {
-		return Result{}, fmt.Errorf("%w\nnothing was saved", err)
-	}
-	if l.schema.Version != current.Version {
-		callContext, cancel := context.WithTimeout(ctx, l.CallTimeout)
-		defer cancel()
-		if l.schema, err = l.Client.ExtendSchema(callContext, l.schema); err != nil {
-			return Result{}, fmt.Errorf("add the mapping's groups, columns and vectors to the schema: %w", err)
+	if err == nil && l.backfills != nil {
+		err = l.loadWithBackfills(ctx, input)
+	} else if err == nil {
+		if err = l.checkInput(ctx, input); err == nil {
+			err = l.replaceDocuments(ctx)
 		}
 	}
-	err = save(ctx)
-	return l.result, err
+	if err != nil {
+		return Result{}, err
+	}
+	l.waitForPublication(ctx)
+	return l.result, nil
+}
+
+func (l *loader) loadWithBackfills(ctx context.Context, input tablefile.Input) error {
+	current, err := l.fetchSchema(ctx)
+	if err != nil {
+		return err
+	}
+	// A group can be replaced only once it exists, and a bad row must not leave a new one behind.
+	if group := l.backfills.replacedGroup; group == "" || schema.NewIndex(current).GetGroup(group) != nil {
+		err = l.backfills.begin(ctx)
+	}
+	if err == nil {
+		renewalContext, stopRenewal := context.WithCancel(ctx)
+		var renewal sync.WaitGroup
+		renewal.Go(func() { l.backfills.renewUntilDone(renewalContext) })
+		err = l.checkInput(ctx, input)
+		stopRenewal()
+		renewal.Wait()
+	}
+	if err != nil {
+		return l.backfills.abandon(ctx, err)
+	}
+	return l.runBackfills(ctx)
+}
+
+func (l *loader) fetchSchema(ctx context.Context) (*genpinv1.Schema, error) {
+	ctx, cancel := context.WithTimeout(ctx, l.CallTimeout)
+	defer cancel()
+	current, err := l.Client.GetOutboxSchema(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("connect to the genpin cluster: %w", err)
+	}
+	return current, nil
+}
+
+// checkInput checks every row, and then extends the cluster's schema for them.
+func (l *loader) checkInput(ctx context.Context, input tablefile.Input) error {
+	current, err := l.prepare(ctx, input)
+	if err != nil {
+		return err
+	}
+	if err := l.checkRows(ctx); err != nil {
+		return fmt.Errorf("%w\nnothing was saved", err)
+	}
+	if l.schema.Version == current.Version {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, l.CallTimeout)
+	defer cancel()
+	if l.schema, err = l.Client.ExtendSchema(ctx, l.schema); err != nil {
+		return fmt.Errorf("add the mapping's groups, columns and vectors to the schema: %w", err)
+	}
+	return nil
 }
 
 // prepare binds the mapping to the files' columns, and returns the cluster's schema.
-func (l *loader) prepare(ctx context.Context) (current *genpinv1.Schema, err error) {
-	callContext, cancel := context.WithTimeout(ctx, l.CallTimeout)
-	defer cancel()
-	if current, err = l.Client.GetOutboxSchema(callContext); err != nil {
-		return nil, fmt.Errorf("connect to the genpin cluster: %w", err)
+func (l *loader) prepare(ctx context.Context, input tablefile.Input) (current *genpinv1.Schema, err error) {
+	if current, err = l.fetchSchema(ctx); err != nil {
+		return nil, err
 	}
 	l.Progress.BeginPhase("inspecting", -1)
-	if l.table, err = tablefile.Inspect(ctx, l.Locations, l.Progress.AddRows); err != nil {
+	if l.table, err = input.Inspect(ctx, l.Progress.AddRows); err != nil {
 		return nil, err
 	}
 	if l.table.RowCount == 0 {
 		return nil, errors.New("the input has no row; a CSV file needs a header, and rows after it")
 	}
-	var names []string
+	names := []string{}
 	for _, column := range l.table.ListColumns() {
 		names = append(names, column.Name)
 	}
@@ -124,7 +178,6 @@ func (l *loader) prepare(ctx context.Context) (current *genpinv1.Schema, err err
 	if binding, err = l.bindColumns(nil); err != nil {
 		return nil, err
 	}
-	l.keySpaces = binding.ListKeySpaces()
 	l.schema, err = binding.ExtendSchema(current)
 	return current, err
 }
@@ -135,26 +188,38 @@ func (l *loader) bindColumns(onInvalid func(outcome string, cause error)) (*mapp
 		return nil, err
 	}
 	binding.AdoptFeatureTypes(l.schema)
-	return binding, mapping.ReserveKeys([]*mapping.Binding{binding})
+	return binding, binding.ReserveFileKeys()
 }
 
-// selectWriter returns the function that saves the rows.
-func (l *loader) selectWriter() (func(context.Context) error, error) {
+// planBackfills sets keySpaces and, unless the load replaces documents, backfills. Their name has the files' sizes,
+// which are known before the first read and survive a copy.
+func (l *loader) planBackfills(input tablefile.Input) error {
+	outline, err := l.SelectMapping(nil)
+	if err != nil {
+		return err
+	}
+	l.keySpaces = outline.ListKeySpaces()
 	var stores []genpinv1.Store
 	for _, space := range l.keySpaces {
 		stores = append(stores, space.GetStore())
 	}
 	slices.Sort(stores)
 	stores = slices.Compact(stores)
+	// They end in the opposite order.
+	slices.Reverse(stores)
+	identity := fmt.Sprint(l.IsReplacement, outline.FormatDefinition(), input.ListFileSizes())
+	backfills := &backfillSet{Options: &l.Options, stores: stores, namePrefix: fmt.Sprintf("load-%016x", xxhash.Sum64String(identity))}
 	switch {
 	case !l.IsReplacement:
-		return func(ctx context.Context) error { return l.runBackfills(ctx, stores, "") }, nil
 	case len(l.keySpaces) == 1 && stores[0] == genpinv1.Store_STORE_FEATURE:
-		return func(ctx context.Context) error { return l.runBackfills(ctx, stores, l.keySpaces[0].Name) }, nil
+		backfills.replacedGroup = l.keySpaces[0].Name
 	case len(stores) == 1 && stores[0] == genpinv1.Store_STORE_DOCUMENT:
-		return l.replaceDocuments, nil
+		return nil
+	default:
+		return outline.Errorf("--replace needs a mapping with exactly one feature group, or with only documents and vectors")
 	}
-	return nil, l.mapping.Errorf("--replace needs a mapping with exactly one feature group, or with only documents and vectors")
+	l.backfills = backfills
+	return nil
 }
 
 // checkRows converts every row, and sets the digest and the result's counts.
@@ -190,5 +255,5 @@ func (l *loader) saveRows(ctx context.Context, save func(*convertedBatch) error)
 	return err
 }
 
-// formatName returns the name of the load's stream, and the start of those of its backfills.
+// formatName returns the name of the load's stream.
 func (l *loader) formatName() string { return fmt.Sprintf("load-%016x", l.digest) }

@@ -47,7 +47,7 @@ func TestChangedInputFailsTheRead(t *testing.T) {
 			putObject(t, bucketURL, "scores.csv", original)
 			putFile(t, path, original)
 			require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
-			table, err := Inspect(t.Context(), []string{test.location}, func(int) {})
+			table, err := inspectLocations(t, test.location)
 			require.NoError(t, err)
 			test.change()
 			err = table.ReadBatches(t.Context(), func(*Batch) error {

@@ -48,20 +48,36 @@ type Table struct {
 	reportRows func(int)
 }
 
-// Inspect reads the metadata of Parquet files, and all of other files. A location is a path or an s3:// URL, of a file
-// or a directory.
-func Inspect(ctx context.Context, locations []string, reportRows func(count int)) (*Table, error) {
-	t := &Table{columnByName: map[string]*column{}, reportRows: reportRows}
-	namesByFile := map[*file][]string{}
+// Input is the listed files of some locations. Reading one fails once it is no longer the listed version.
+type Input struct{ files []*file }
+
+// ListInput reads no content. A location is a path or an s3:// URL, of a file or a directory.
+func ListInput(ctx context.Context, locations []string) (input Input, err error) {
 	for _, location := range locations {
 		files, err := listFiles(ctx, location)
 		if err != nil {
-			return nil, err
+			return Input{}, err
 		}
-		for _, input := range files {
-			if namesByFile[input], err = t.addFile(ctx, input); err != nil {
-				return nil, err
-			}
+		input.files = append(input.files, files...)
+	}
+	return input, nil
+}
+
+// ListFileSizes returns the bytes of each file, in the order in which they are read.
+func (i Input) ListFileSizes() (sizes []int64) {
+	for _, input := range i.files {
+		sizes = append(sizes, input.size)
+	}
+	return sizes
+}
+
+// Inspect reads the metadata of Parquet files, and all of other files.
+func (i Input) Inspect(ctx context.Context, reportRows func(count int)) (_ *Table, err error) {
+	t := &Table{columnByName: map[string]*column{}, reportRows: reportRows}
+	namesByFile := map[*file][]string{}
+	for _, input := range i.files {
+		if namesByFile[input], err = t.addFile(ctx, input); err != nil {
+			return nil, err
 		}
 	}
 	for _, input := range t.files {

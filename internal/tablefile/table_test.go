@@ -20,9 +20,17 @@ import (
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
+func inspectLocations(t *testing.T, locations ...string) (*Table, error) {
+	input, err := ListInput(t.Context(), locations)
+	if err != nil {
+		return nil, err
+	}
+	return input.Inspect(t.Context(), func(int) {})
+}
+
 // readNodes returns each row as the JSON of a node that has the id "{id}", and all columns as properties.
 func readNodes(t *testing.T, idColumn string, locations ...string) (nodes []string, err error) {
-	table, err := Inspect(t.Context(), locations, func(int) {})
+	table, err := inspectLocations(t, locations...)
 	if err != nil {
 		return nil, err
 	}

@@ -107,7 +107,9 @@ func TestSnapshotFailsBeforeItStopsPublication(t *testing.T) {
 
 // readTable returns each row of a directory as its "column=value" pairs that are not NULL.
 func (e entityTest) readTable(directory string) (rows []string) {
-	table, err := tablefile.Inspect(e.T.Context(), []string{directory}, func(int) {})
+	input, err := tablefile.ListInput(e.T.Context(), []string{directory})
+	require.NoError(e.T, err)
+	table, err := input.Inspect(e.T.Context(), func(int) {})
 	require.NoError(e.T, err)
 	columns := table.ListColumns()
 	require.NoError(e.T, table.ReadBatches(e.T.Context(), func(batch *tablefile.Batch) error {

@@ -40,8 +40,10 @@ type boundItem struct {
 	cells        []row.Cell
 	// reservedKeys is nil if no other mapping has priority for some of the item's keys.
 	reservedKeys *KeyMatcher
-	// reservedNodes has, for each end of an edge, the reservedKeys of the node mapping with that end's template.
+	// reservedNodes has, for each template that refers to an entity, the reservedKeys of the node mapping with that template.
 	reservedNodes [2]*KeyMatcher
+	// reservedDocuments has the reservedKeys of the document mapping with the templates of a named vector.
+	reservedDocuments *KeyMatcher
 }
 
 // field is a source column with its name in genpin.

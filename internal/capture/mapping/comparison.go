@@ -133,14 +133,13 @@ func CheckComparedTypes(bindings []*Binding) error {
 	groupByLabel := map[string]columnGroup{}
 	for _, b := range bindings {
 		for _, item := range b.items {
-			if item.kind == documentKind {
-				for _, label := range item.fields {
-					// A document's property can also be compared as a number or time, so only FilterRestrictions limit it.
-					if label.isLabel {
-						groupByLabel[label.name] = append(groupByLabel[label.name], b.getComparedColumn(label.columnIndex))
-					}
+			for _, label := range item.fields {
+				// A document's property can also be compared as a number or time, so only FilterRestrictions limit it.
+				if label.isLabel {
+					groupByLabel[label.name] = append(groupByLabel[label.name], b.getComparedColumn(label.columnIndex))
 				}
-			} else if err := b.addPlaceholders(groupByPlaceholder, item); err != nil {
+			}
+			if err := b.addPlaceholders(groupByPlaceholder, item); err != nil {
 				return err
 			}
 		}
@@ -165,7 +164,7 @@ func (b *Binding) addPlaceholders(groupByPlaceholder map[string]columnGroup, ite
 			continue // The value is not an id.
 		}
 		for placeholder, columnIndex := range item.idIndexes[position] {
-			key := fmt.Sprint(placeholder, " ", id.getShape())
+			key := fmt.Sprint(item.isEntityID(position), placeholder, " ", id.getShape())
 			column := b.getComparedColumn(columnIndex)
 			if err := groupByPlaceholder[key].checkColumn(column, fmt.Sprintf("the ids %q", id.text), "use another prefix if they are unrelated"); err != nil {
 				return err

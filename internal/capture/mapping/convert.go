@@ -53,7 +53,8 @@ func parseFloatCell(bound field, sourceType Type, text []byte, bitSize int) (flo
 		return 0, err
 	}
 	if sourceBitSize := sourceType.Kind.getFloatBitSize(); sourceBitSize != 0 {
-		if sourceBitSize == bitSize || math.Abs(number) < values.MaxExactFloat32Integer {
+		mayRound := sourceBitSize < bitSize || bound.isTypeDeclared || bound.isTypeAdopted
+		if sourceBitSize == bitSize || mayRound && math.Abs(number) < values.MaxExactFloat32Integer {
 			return number, nil
 		}
 		// The text of a large float is not its value: the real 1073741824 is printed as 1.0737418e+09.

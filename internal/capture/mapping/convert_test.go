@@ -204,3 +204,20 @@ func TestDeclaredFloatTypeDoesNotRoundAnInteger(t *testing.T) {
 		assert.True(t, proto.Equal(expected, actual), "%s as %s: expected %v, got %v", test.text, test.featureType, expected, actual)
 	}
 }
+
+func TestRecordWithAWidenedFloatIsNotRounded(t *testing.T) {
+	file, err := mapping.Parse("m.yaml", []byte(`tables: [{table: t, features: [{group: g, id: "{id}", columns: [value]}]}]`))
+	require.NoError(t, err)
+	current := &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{
+		{Name: "g", Columns: []*genpinv1.Column{{Name: "value", Type: genpinv1.ColumnType_COLUMN_TYPE_FLOAT32}}},
+	}}
+	columns := []mapping.Column{{Name: "id"}, {Name: "value", Type: mapping.Type{Kind: mapping.Float64}}}
+	binding, err := mapping.BindRecords(file.Tables[0], columns, current, ignoreInvalidValue)
+	require.NoError(t, err)
+	binding.SetSchema(current)
+	for text, isExact := range map[string]bool{"1234567.89": false, "1e-60": false, "0.1": true, "0.10000000149011612": true} {
+		events, _, err := binding.AppendEvents(nil, nil, newTextRow(text))
+		require.NoError(t, err)
+		assert.Equal(t, isExact, events[0].GetMarkInvalid() == nil, text)
+	}
+}

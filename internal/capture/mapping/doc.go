@@ -9,7 +9,8 @@
 // # Templates and columns
 //
 //   - A value that contains the separator after its placeholder is invalid if another row could then give the same id. An id
-//     that fits two templates is valid only for the one with the longer prefix, also at an edge's end.
+//     that fits two templates is valid only for the one with the longer prefix, also where an item refers to a node or
+//     a document with the same template: an edge's end, a feature's id, a key's entity, an owner and a named vector's id.
 //   - The columns of a unique key's value alone must be unique.
 //   - "all" in a document's properties leaves out its text and vector. YAML needs quotes around the column names null and ~.
 //   - A float type in "types" permits rounding a fraction, but never an integer.

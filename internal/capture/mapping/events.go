@@ -174,16 +174,21 @@ func (b *Binding) formatKey(item *boundItem, values []Value) itemKey {
 		}
 		key.ids[position] = id
 	}
-	if key.invalidErr != nil {
+	storedKey := Key{item.kind, item.name, key.ids}.GetStoredKey()
+	if key.invalidErr != nil && storedKey.findSurrogateID() != "" {
 		return key
 	}
-	key.invalidErr = checkReservation(item.reservedKeys, Key{item.kind, item.name, key.ids}.GetStoredKey(), &item.templates[0])
+	err := cmp.Or(
+		checkReservation(item.reservedKeys, storedKey, &item.templates[0]),
+		checkReservation(item.reservedDocuments, Key{kind: documentKind, ids: key.ids}, &item.templates[0]),
+	)
 	switch {
-	case key.invalidErr != nil && item.kind == edgeKind:
+	case err != nil && item.kind == edgeKind:
 		key.ids[1] = b.formatSurrogateID(item, values)
-	case key.invalidErr != nil:
+	case err != nil:
 		key.ids[0] = b.formatSurrogateID(item, values)
 	}
+	key.invalidErr = cmp.Or(key.invalidErr, err)
 	return key
 }
 

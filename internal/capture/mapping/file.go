@@ -56,6 +56,7 @@ type Table struct {
 	// HasFullReplicaIdentity states that a table of Debezium has REPLICA IDENTITY FULL, which not every record shows.
 	HasFullReplicaIdentity bool `yaml:"replica_identity_full"`
 
+	file  *File
 	path  string
 	items []itemMapping
 	// hasPolicy is set if the file gives OnInvalid.
@@ -224,7 +225,7 @@ func Parse(path string, content []byte) (*File, error) {
 		if table == nil || table.Name.Value+table.Topic.Value == "" {
 			return nil, fmt.Errorf("%s: tables[%d] needs the key \"table\", or \"topic\" for Kafka", path, index)
 		}
-		table.path = path
+		table.file, table.path = file, path
 		if table.Name.Value == "" {
 			table.Name = table.Topic
 		} else {

@@ -1,7 +1,6 @@
 package mapping
 
 import (
-	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -69,66 +68,6 @@ func (c Column) getIDPattern() string {
 	return anyTextPattern
 }
 
-// ReserveKeys makes sure that no two mappings of bindings give the same key. A key that fits several templates is
-// valid only for the one with the longest prefix, and then the longest pattern. An id that is invalid for a node is
-// also invalid for an edge's end with the node's template, which would otherwise refer to the other mapping's node.
-func ReserveKeys(bindings []*Binding) error {
-	var spaces []KeySpace
-	var items []*boundItem
-	for _, binding := range bindings {
-		spaces = append(spaces, binding.ListKeySpaces()...)
-		items = append(items, binding.items...)
-	}
-	reservedByNodeShape := map[string]*KeyMatcher{}
-	for index, own := range spaces {
-		var reserved []KeySpace
-		for _, other := range spaces {
-			if own.CanOverlap(other) && other.hasPriorityOver(own) {
-				if other.Kind == nodeKind {
-					other.Name = "" // Nodes of different types share their ids.
-				}
-				if other.Kind == uniqueKeyKind {
-					other.Patterns[1] = "" // A value has one entity.
-				}
-				reserved = append(reserved, other)
-			}
-		}
-		if len(reserved) == 0 {
-			continue
-		}
-		matcher, err := NewKeyMatcher(reserved)
-		if err != nil {
-			return err
-		}
-		items[index].reservedKeys = matcher
-		if own.Kind == nodeKind {
-			reservedByNodeShape[items[index].templates[0].getShape()] = matcher
-		}
-	}
-	for _, item := range items {
-		for position := 0; item.kind == edgeKind && position < len(item.templates); position++ {
-			item.reservedNodes[position] = reservedByNodeShape[item.templates[position].getShape()]
-		}
-	}
-	return nil
-}
-
-// DependsOnKeySpace is false only if the presence of space does not change which edges of t ReserveKeys makes invalid.
-func (t *Table) DependsOnKeySpace(space KeySpace) bool {
-	return space.Kind == nodeKind && len(t.overlappingNodeShapes) > 0 && slices.ContainsFunc(t.Edges, func(edge edgeMapping) bool {
-		return hasCommonPrefix(edge.Source.literals[0], space.Prefix) || hasCommonPrefix(edge.Target.literals[0], space.Prefix)
-	})
-}
-
-// checkReservation returns an error if key is in reserved, which may be nil. The error names the first column of id.
-func checkReservation(reserved *KeyMatcher, key Key, id *template) error {
-	if reserved == nil || !reserved.Contains(key) {
-		return nil
-	}
-	cause := fmt.Errorf("id %q also fits the template of another mapping; give each its own prefix", key.ids[0])
-	return &invalidValueError{id.columns[0], cause}
-}
-
 // CheckDocumentReplacement returns an error if the templates of table can fit the ids of another table's documents or
 // vectors, which a replacement of table alone would delete.
 func (f *File) CheckDocumentReplacement(table *Table) error {
@@ -146,12 +85,6 @@ func (f *File) CheckDocumentReplacement(table *Table) error {
 		}
 	}
 	return nil
-}
-
-func (s KeySpace) hasPriorityOver(other KeySpace) bool {
-	pattern := strings.Join(s.Patterns[:], " ")
-	otherPattern := strings.Join(other.Patterns[:], " ")
-	return cmp.Or(len(s.Prefix)-len(other.Prefix), len(pattern)-len(otherPattern), strings.Compare(pattern, otherPattern)) > 0
 }
 
 // GetStore returns the store that holds the keys.

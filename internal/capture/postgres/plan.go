@@ -74,7 +74,7 @@ func newPlan(saved manifest, current *catalog, evidence planEvidence) *plan {
 			planned.copyCause = table.findCopyCause(record.Version, version)
 		}
 		if planned.copyCause == "" && slices.ContainsFunc(changedKeySpaces, table.DependsOnKeySpace) {
-			planned.copyCause = "a node mapping that the ends of its edges can fit has changed"
+			planned.copyCause = "a node mapping or document mapping that its ids can fit has changed"
 		}
 		if planned.copyCause == "" {
 			planned.copyCause = planned.setEmptinessProofs(table.members[record.Version.Members.Count:], evidence)

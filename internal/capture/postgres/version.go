@@ -50,6 +50,9 @@ func (v listVersion) isPrefixOf(entries []string) bool {
 
 func (t *sourceTable) getVersion(p *publication) tableVersion {
 	definition := []any{conversionVersion, t.FormatDefinition(), t.root.oid}
+	if reservations := t.FormatReservations(); reservations != "" {
+		definition = append(definition, reservations)
+	}
 	var columns, names []any
 	for _, attribute := range t.attributes {
 		if attribute.isUsed {

@@ -1,0 +1,30 @@
+# K1351, K1352, K1414, K1630: `load` undid live writes, and blocked its store
+
+**Found** by testers (models) on real processes.
+
+**How they showed.**
+
+- K1351: a cancellation or an erasure that was written while the command checked its input was undone. That took 3 s for 2 million rows.
+- K1352: a load of two stores was killed between its two ends. Its repetition resumed one backfill and began the other again, which reverted a live write in one store.
+- K1414: 1,000 rows of 700 properties made a chunk of 40 MB. The load failed, advised a repetition, and left its backfill open.
+
+**Causes.** The digest of the rows named the backfills, so they began after two passes over the input. Each store numbered its backfills by itself. A chunk was a batch, which counts only the cells.
+
+**Fix.** The name has only what is known before the first read: the mapping and the files' sizes. Paths and modification times were rejected, because a job that downloads its file again would not resume.
+The digest moved to the resume position. An empty first chunk claims the backfill for it, so a load of other rows with the same sizes waits.
+One backfill is the primary. It begins first and ends last, the others are named after it, and its last chunk says that all stores are staged.
+Chunks end at 4 MiB, and the position counts events. A failed check and a permanent error cancel the backfills. An interruption no longer aborts their end.
+The command also waits for the publication, for at most `--timeout`.
+
+**Cost.** The store's one backfill is taken during the check too. A refused `--replace` of a group adds 25 bytes to the schema, and a sweep.
+
+**Still open (K1630).** Writes are recorded only once a backfill is open, so two cases remain:
+
+- While the load waits for another backfill of its store. It warns of this. Refusing would fail every load that follows a replacement, during the sweep, and its repetition would overwrite the same writes.
+  A fix needs the outbox to hand the predecessor's `begin_generation` and erasures on to a queued backfill.
+- An erasure during the check of a `--replace` whose group does not exist yet. Adding the group first would leave one behind after a bad row.
+
+A replacement takes effect at its end, so it replaces the live writes before that. A replacement of documents can keep one that another producer writes meanwhile:
+a second listing would only shorten that interval, because a commit has no precondition.
+
+**Tests.** `test/simulation/load_backfills_test.go`. The script of K1352 wrote to the loaded group as soon as both backfills were open, which is now before the group exists. Its copy adds the group first.

@@ -1,0 +1,188 @@
+package simulation_test
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/load"
+)
+
+const (
+	twoStoreMapping = `tables: [{table: t, features: [{group: churn, id: "{id}", columns: [text]}], nodes: [{type: n, id: "{id}", properties: [text]}]}]`
+	liveFeatures    = `{"put_features": {"entity_id": "0", "group": "churn", "values": {"text": "live"}}}`
+	liveNode        = `{"put_node": {"id": "0", "type": "n", "properties": {"text": "live"}}}`
+)
+
+// runObservedLoad calls observe at the start of each phase.
+func (e entityTest) runObservedLoad(ctx context.Context, path, mappingText string, isReplacement bool, observe phaseObserver) (load.Result, error) {
+	file, err := mapping.Parse("mapping.yaml", []byte(mappingText))
+	require.NoError(e.T, err)
+	return load.Run(ctx, load.Options{
+		Client: e.Client, CallTimeout: time.Minute, Locations: []string{path}, IsReplacement: isReplacement, Progress: observe,
+		SelectMapping: func([]string) (*mapping.Table, error) { return file.Tables[0], nil },
+	})
+}
+
+func (e entityTest) requireTexts(id, expected string) {
+	e.T.Helper()
+	require.Equal(e.T, expected, e.readScore(id)["text"])
+	require.Equal(e.T, expected, e.requireRead(`{"walk": {"start_node_id": %q}}`, id).Walk.GetStart().GetProperties().AsMap()["text"])
+}
+
+func (e entityTest) findOpenBackfill(store genpinv1.Store) *genpinv1.BackfillState {
+	status, err := e.Client.GetStatus(e.T.Context())
+	require.NoError(e.T, err)
+	for _, node := range status.OutboxNodes {
+		for _, state := range node.Backfills {
+			if state.Store == store && state.Phase == genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN {
+				return state
+			}
+		}
+	}
+	return nil
+}
+
+func TestLoadKeepsWhatIsWrittenWhileItChecksItsInput(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		e.runLoad(e.writeFile("first.csv", formatDocuments(1, "first")), "--group churn --id {id}")
+		path := e.writeFile("rows.csv", formatDocuments(3, "file"))
+		_, err := e.runObservedLoad(e.T.Context(), path, twoStoreMapping, false, func(activity string) {
+			if activity == "inspecting" {
+				e.appendEvents(liveFeatures, liveNode, `{"erase_entity": {"id": "1"}}`)
+			}
+		})
+		require.NoError(e.T, err)
+		e.appendEvents(`{"delete_node": {"id": "absent"}}`)
+		e.requireTexts("0", "live")
+		require.Nil(e.T, e.readScore("1"))
+		e.requireTexts("2", "file")
+
+		const groupMapping = `tables: [{table: t, features: [{group: churn, id: "{id}", columns: [text]}]}]`
+		_, err = e.runObservedLoad(e.T.Context(), path, groupMapping, true, func(activity string) {
+			if activity == "inspecting" {
+				e.appendEvents(`{"erase_entity": {"id": "2"}}`)
+			}
+		})
+		require.NoError(e.T, err)
+		e.appendEvents(`{"delete_node": {"id": "absent"}}`)
+		require.Nil(e.T, e.readScore("2"))
+		require.Equal(e.T, "file", e.readScore("1")["text"])
+	})
+}
+
+func TestLoadReturnsOnceItsRowsArePublished(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		result, err := e.runObservedLoad(e.T.Context(), e.writeFile("rows.csv", formatDocuments(3, "file")), twoStoreMapping, false, func(string) {})
+		require.NoError(e.T, err)
+		status, err := e.Client.GetStatus(e.T.Context())
+		require.NoError(e.T, err)
+		var published uint64
+		for _, node := range status.Coordinators {
+			published = max(published, node.Publication.GetPublishedGeneration())
+		}
+		require.GreaterOrEqual(e.T, published, result.Generation)
+	})
+}
+
+// lossyConnection drops the writes for which isKilled returns true.
+type lossyConnection struct {
+	net.Conn
+	isKilled func() bool
+}
+
+func (c lossyConnection) Write(data []byte) (int, error) {
+	if c.isKilled() {
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+// runKilledLoad writes live events once the rows are checked, and lets the load send only writeCount more writes.
+func (e entityTest) runKilledLoad(path string, writeCount int64) {
+	file, err := mapping.Parse("mapping.yaml", []byte(twoStoreMapping))
+	require.NoError(e.T, err)
+	ctx, cancel := context.WithTimeout(e.T.Context(), 5*time.Second)
+	defer cancel()
+	var remainingCount atomic.Int64
+	remainingCount.Store(math.MaxInt64)
+	options := e.ClientOptions
+	options.Dial = func(ctx context.Context, address string) (net.Conn, error) {
+		connection, err := e.ClientOptions.Dial(ctx, address)
+		return lossyConnection{connection, func() bool { return remainingCount.Add(-1) < 0 }}, err
+	}
+	killed, err := client.New(options)
+	require.NoError(e.T, err)
+	defer killed.Close()
+	_, _ = load.Run(ctx, load.Options{
+		Client: killed, CallTimeout: time.Second, Locations: []string{path},
+		SelectMapping: func([]string) (*mapping.Table, error) { return file.Tables[0], nil },
+		Progress: phaseObserver(func(activity string) {
+			if activity == "loading" {
+				e.appendEvents(liveFeatures, liveNode)
+				remainingCount.Store(writeCount)
+			}
+		}),
+	})
+}
+
+func TestLoadThatWasKilledBetweenItsEndsKeepsLiveWrites(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		path := e.writeFile("rows.csv", formatDocuments(2, "file"))
+		for writeCount := int64(0); ; writeCount++ {
+			require.Less(e.T, writeCount, int64(100), "no run was killed between its two ends")
+			e.runKilledLoad(path, writeCount)
+			isHalfEnded := (e.findOpenBackfill(featureStore) == nil) != (e.findOpenBackfill(genpinv1.Store_STORE_GRAPH) == nil)
+			if e.findOpenBackfill(featureStore) != nil || isHalfEnded {
+				e.runLoad(path, "--mapping", e.writeFile("mapping.yaml", twoStoreMapping))
+			}
+			e.requireTexts("0", "live")
+			e.requireTexts("1", "file")
+			if isHalfEnded {
+				return
+			}
+		}
+	})
+}
+
+func TestLoadDoesNotContinueOneOfOtherRowsWithTheSameSize(t *testing.T) {
+	runSlowLoadTest(t, func(e entityTest) {
+		const flags = "--group churn --id {id}"
+		e.interruptLoad(3*time.Second, e.writeFile("rows.csv", formatDocuments(6000, "old")), flags)
+		abandoned := e.findOpenBackfill(featureStore)
+		time.AfterFunc(5*time.Second, func() {
+			_, _ = e.Client.EndBackfill(e.T.Context(), &genpinv1.EndBackfillRequest{Store: featureStore, BeginGeneration: abandoned.BeginGeneration, Cancel: true})
+		})
+		e.runLoad(e.writeFile("rows.csv", formatDocuments(6000, "new")), flags)
+		require.Equal(e.T, "new", e.readScore("0")["text"])
+		require.Equal(e.T, "new", e.readScore("5999")["text"])
+	})
+}
+
+func TestLoadSplitsABatchWhoseEventsExceedARequest(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		const columnCount, rowCount = 180, 1000
+		content := []byte("id")
+		for index := range columnCount {
+			content = fmt.Appendf(content, ",%0200d", index)
+		}
+		for id := range rowCount {
+			content = fmt.Appendf(content, "\n%d%s", id, strings.Repeat(",1", columnCount))
+		}
+		mappingPath := e.writeFile("mapping.yaml", `tables: [{table: t, nodes: [{type: n, id: "{id}", properties: all}]}]`)
+		e.runLoad(e.writeFile("wide.csv", string(content)), "--mapping", mappingPath)
+		for _, id := range []string{"0", "500", "999"} {
+			require.Len(e.T, e.requireRead(`{"walk": {"start_node_id": %q}}`, id).Walk.Start.Properties.Fields, columnCount+1)
+		}
+	})
+}
