@@ -124,6 +124,7 @@ func TestListAboveItsSizeLimitFailsTheReadsOfEveryStream(t *testing.T) {
 		}
 		list, err := DecodeList(NewList(sources).GetEncoding())
 		require.NoError(t, err)
+		require.LessOrEqual(t, len(list.GetEncoding()), maxListBytes)
 		require.Equal(t, streamCount > 100, list.IsMerged())
 		for _, source := range sources {
 			require.NotNil(t, list.CheckRead(&ReadSet{Features: &genpinv1.FeatureQuery{Groups: source.WriteSet.FeatureGroups}}, 1))

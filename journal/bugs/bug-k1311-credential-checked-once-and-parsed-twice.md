@@ -12,6 +12,7 @@
 | K1315 | A limited token read other teams' checkpoints, and could end their loads | `live_stream` and ended backfills were not checked, and all loads are named `load-…` | Both are checked. From format version 5, a backfill records its token's name | `TestLimitedTokenUsesOnlyItsOwnBackfills` |
 
 The property test of the two decoders found a second disagreement at once: field number 0.
+The first test of K1420 used a simulated cluster, and passed without the fix, probably because its two appends reached different nodes, which each have a meter. The unit test fails without it.
 
 ## Decisions
 

@@ -194,8 +194,10 @@ func (u *upgrade) declareEdgeTypes() error {
 func (u *upgrade) checkNewFeatures() {
 	require.NoError(u.t, u.declareEdgeTypes())
 	u.waitForLeader("the epoch of the raise is published", func(leader *genpinv1.CoordinatorStatus) bool {
-		epoch := lineage.GetEpoch(leader.GetPublication().GetPublishedGeneration())
-		return epoch == 1 || u.formatVersion >= format.V4
+		// Only the raise from version 3 begins an epoch.
+		publication := leader.GetPublication()
+		return publication.GetFormatVersion() == format.Current &&
+			lineage.GetEpoch(publication.PublishedGeneration) == uint64(format.V4-u.formatVersion)
 	})
 	request := &genpinv1.GetContextRequest{Walk: &genpinv1.WalkQuery{StartNodeId: "probe", EdgeTypes: []string{"undeclared"}}}
 	waitUntil(u.t, "an undeclared edge type is refused", func() bool {
