@@ -1,6 +1,7 @@
 package indexer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -153,7 +154,7 @@ func (m *indexMemory) addSampledQueries(ctx context.Context, input stepInput) er
 		defer mutex.Unlock()
 		queries = append(queries, state.GetSampledQueries()...)
 	})
-	rand.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
+	sortOldestFirst(queries)
 	var documents []*genpinv1.StoredDocument
 	for _, query := range queries {
 		class := genpinv1.QueryClass_QUERY_CLASS_UNFILTERED
@@ -182,6 +183,13 @@ func (m *indexMemory) addSampledQueries(ctx context.Context, input stepInput) er
 		m.queries[class] = selectNewestQueries(sample)
 	}
 	return nil
+}
+
+// sortOldestFirst orders queries by generation, and randomly within one. A quick calibration takes the last ones, so it
+// measures the searches that have followed the change of the documents.
+func sortOldestFirst(queries []*genpinv1.SearchQuery) {
+	rand.Shuffle(len(queries), func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
+	slices.SortStableFunc(queries, func(a, b *genpinv1.SearchQuery) int { return cmp.Compare(a.Generation, b.Generation) })
 }
 
 // selectNewestQueries returns a copy of the longest suffix of queries that is within the limits of a sample.
