@@ -72,6 +72,12 @@ type Source interface {
 	ReleaseIfEmpty(ctx context.Context, sink *Sink) (bool, error)
 }
 
+// SchemaFollower is a Source whose events depend on the cluster's schema.
+type SchemaFollower interface {
+	// DiscardOutdatedSchema reports whether the schema has changed, so that another attempt may give other events.
+	DiscardOutdatedSchema(ctx context.Context, sink *Sink) bool
+}
+
 // runner repeats the attempts of a source.
 type runner struct {
 	*Sink
@@ -85,8 +91,7 @@ type runner struct {
 func Run(ctx context.Context, source Source, options Options) error {
 	r := &runner{Sink: newSink(options), source: source}
 	err := r.runUntilFailure(ctx)
-	for isFenced(err) && r.writer != nil && r.writer.reopenAfterExpiry(ctx) == nil {
-		r.Logger.Warn("starting a staged transaction again, which the outbox has discarded after its idle timeout")
+	for r.writer != nil && r.reopenStream(ctx, err) {
 		err = r.runUntilFailure(ctx)
 	}
 	if r.writer != nil {
@@ -96,6 +101,20 @@ func Run(ctx context.Context, source Source, options Options) error {
 		return nil
 	}
 	return r.reportFailure(ctx, err)
+}
+
+// reopenStream reports whether capture continues after cause has ended its producer.
+func (r *runner) reopenStream(ctx context.Context, cause error) bool {
+	follower, isFollower := r.source.(SchemaFollower)
+	switch {
+	case isFenced(cause) && r.writer.reopenAfterExpiry(ctx) == nil:
+		r.Logger.Warn("starting a staged transaction again, which the outbox has discarded after its idle timeout")
+		return true
+	case isFollower && apierror.GetReason(cause) == apierror.InvalidArgument && follower.DiscardOutdatedSchema(ctx, r.Sink):
+		r.Logger.Warn("converting the records again, because the schema has changed", "refusal", cause)
+		return r.writer.replaceProducer(ctx) == nil
+	}
+	return false
 }
 
 func isFenced(err error) bool { return apierror.GetReason(err) == apierror.StreamFenced }

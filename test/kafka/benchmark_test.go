@@ -103,7 +103,9 @@ func BenchmarkCapture(b *testing.B) {
 					`"data_collections":[{"data_collection":"public.usage","event_count":%d}]}`,
 					position, time.Now().UnixMilli(), changeCount))
 			}
-			produce("shop.transaction", nil, []byte(formatNotification("SKIPPED", 0, "")))
+			produce("shop.transaction", nil, []byte(formatNotification("STARTED", 1, "")))
+			produce("shop.transaction", nil, []byte(formatNotification("TABLE_SCAN_COMPLETED", 1,
+				`"scanned_collection": "public.usage", "status": "SUCCEEDED", "total_rows_scanned": "0"`)))
 			encodeRow, environment := newRowEncoder(b, variant == "avro")
 			envelopeSchema := formatEnvelopeSchema()
 			for index := range *recordCount {

@@ -29,12 +29,13 @@ const password = "correct-horse"
 // registry serves schemas by their indexes, as Confluent's API does, to the user "capture".
 type registry struct {
 	url           string
+	texts         []string
 	schemas       []avro.Schema
 	isUnavailable atomic.Bool
 }
 
 func startRegistry(t testing.TB, schemaTexts ...string) *registry {
-	r := &registry{}
+	r := &registry{texts: schemaTexts}
 	for _, text := range schemaTexts {
 		parsed, err := avro.ParseWithCache(text, "", &avro.SchemaCache{})
 		require.NoError(t, err)
@@ -49,7 +50,7 @@ func startRegistry(t testing.TB, schemaTexts ...string) *registry {
 		case r.isUnavailable.Load():
 			writer.WriteHeader(http.StatusServiceUnavailable)
 		case err == nil && id < len(schemaTexts):
-			body = map[string]string{"schema": schemaTexts[id]}
+			body = map[string]string{"schema": r.texts[id]}
 		case request.URL.Path != "/schemas/types":
 			writer.WriteHeader(http.StatusNotFound)
 			body = map[string]any{"error_code": 40403, "message": "Schema not found"}
@@ -94,7 +95,10 @@ func testAvro(t *testing.T, f *fixture) {
 
 	f.produce("3", "\x00\x00\x00\x00\x09unknown")
 	f.produce(schemas.encode(t, 0, int64(1)), "")
-	f.requireInvalid("3", "no schema with the id 9")
+	f.waitForLag("--skip-bad-records usage:0:2")
+	capture.stop(syscall.SIGKILL)
+	f.start(avroMapping, environment, "--skip-bad-records", "usage:0:2")
+	f.requireInvalid("3", "no schema with the record's id")
 	f.requireFeatures("1", nil)
 	require.NotContains(t, refused.getOutput()+capture.getOutput(), password)
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kadm"
@@ -31,6 +32,10 @@ type javaServers struct {
 	brokerAddress     string
 	workerAddress     string
 	broker, connector *process
+	// The broker's listener at proxiedAddress tells its clients to connect to proxyAddress.
+	proxiedAddress, proxyAddress string
+	// offsetInterval spaces the worker's saves of its offsets.
+	offsetInterval time.Duration
 }
 
 // startBroker starts a broker whose new topics have three partitions.
@@ -40,11 +45,15 @@ func startBroker(t testing.TB) *javaServers {
 		err = errors.New("$" + jarsVariable + " is not their directory")
 	}
 	clustertest.RequireDependency(t, err, "Java 17 and the dependencies of test/kafka/pom.xml")
-	addresses := reserveAddresses(t, 3)
+	addresses := reserveAddresses(t, 5)
 	s := &javaServers{t: t, directory: t.TempDir(), brokerAddress: addresses[0], workerAddress: addresses[2]}
+	s.proxiedAddress, s.proxyAddress = addresses[3], addresses[4]
+	s.offsetInterval = time.Hour
 	s.writeFile("broker.properties", fmt.Sprintf(`process.roles=broker,controller
 node.id=1
-listeners=PLAINTEXT://%[1]s,CONTROLLER://%[2]s
+listeners=PLAINTEXT://%[1]s,CONTROLLER://%[2]s,PROXIED://%[3]s
+advertised.listeners=PLAINTEXT://%[1]s,PROXIED://%[4]s
+listener.security.protocol.map=PLAINTEXT:PLAINTEXT,CONTROLLER:PLAINTEXT,PROXIED:PLAINTEXT
 controller.listener.names=CONTROLLER
 controller.quorum.voters=1@%[2]s
 log.dirs=data
@@ -55,7 +64,7 @@ log.cleaner.dedupe.buffer.size=4194304
 broker.heartbeat.interval.ms=500
 broker.session.timeout.ms=4000
 initial.broker.registration.timeout.ms=300000
-`, s.brokerAddress, addresses[1]))
+`, s.brokerAddress, addresses[1], s.proxiedAddress, s.proxyAddress))
 	output, err := s.newJavaCommand("kafka.tools.StorageTool", "format",
 		"--cluster-id", "Z2VucGluLWthZmthLXRlcw", "--config", "broker.properties").CombinedOutput()
 	require.NoError(t, err, "%s", output)
@@ -105,7 +114,7 @@ func (s *javaServers) createTopic(name string, partitionCount int32, settings ma
 	})
 }
 
-// startConnector starts a worker that saves its offsets only in stopConnectorCleanly. After SIGKILL, the next
+// startConnector starts a worker that by default saves its offsets only when its task stops. After SIGKILL, the next
 // one therefore repeats everything since then. The connector's settings are those of docs/capture-kafka.md,
 // except for those that overrides has.
 func (s *javaServers) startConnector(sourceURL string, overrides ...string) {
@@ -118,12 +127,12 @@ key.converter=org.apache.kafka.connect.json.JsonConverter
 value.converter=org.apache.kafka.connect.json.JsonConverter
 value.converter.replace.null.with.default=false
 offset.storage.file.filename=offsets
-offset.flush.interval.ms=3600000
+offset.flush.interval.ms=%d
 offset.flush.timeout.ms=60000
 task.shutdown.graceful.timeout.ms=60000
 plugin.discovery=service_load
 producer.compression.type=lz4
-`, s.brokerAddress, s.workerAddress))
+`, s.brokerAddress, s.workerAddress, s.offsetInterval.Milliseconds()))
 	s.writeFile("connector.properties", fmt.Sprintf(`name=shop
 connector.class=io.debezium.connector.postgresql.PostgresConnector
 database.hostname=%s
@@ -136,25 +145,38 @@ topic.prefix=shop
 poll.interval.ms=50
 slot.retry.delay.ms=1000
 slot.max.retries=100
-provide.transaction.metadata=true
-notification.enabled.channels=sink
-notification.sink.topic.name=shop.transaction
-heartbeat.interval.ms=500
-heartbeat.action.query=SELECT pg_logical_emit_message(true, 'genpin', '')
-skipped.operations=none
-event.converting.failure.handling.mode=fail
-`, source.Hostname(), source.Port(), password)+strings.Join(overrides, "\n"))
+`, source.Hostname(), source.Port(), password)+readDocumentedSettings(s.t)+strings.Join(overrides, "\n"))
 	s.connector = s.startJava("org.apache.kafka.connect.cli.ConnectStandalone",
 		"worker.properties", "connector.properties")
+}
+
+// readDocumentedSettings returns the connector's settings for JSON from docs/capture-kafka.md.
+func readDocumentedSettings(t testing.TB) string {
+	manual, err := os.ReadFile("../../docs/capture-kafka.md")
+	require.NoError(t, err)
+	_, settings, _ := strings.Cut(string(manual), "```properties\n")
+	settings, _, isFound := strings.Cut(settings, "value.converter.")
+	require.True(t, isFound)
+	return settings
 }
 
 // stopConnectorCleanly ends the connector's task, which saves its offsets, and then kills the worker. After SIGTERM, the
 // worker can wait forever for its REST server, before it has stopped the task.
 func (s *javaServers) stopConnectorCleanly() {
-	address := "http://" + s.workerAddress + "/connectors/shop/stop"
+	s.callWorker(http.MethodPut, "stop")
+	require.FileExists(s.t, filepath.Join(s.directory, "offsets"))
+	s.connector.stop(syscall.SIGKILL)
+}
+
+// restartTask also saves the offsets.
+func (s *javaServers) restartTask() { s.callWorker(http.MethodPost, "tasks/0/restart") }
+
+// callWorker repeats a request about the connector until it succeeds.
+func (s *javaServers) callWorker(method, path string) {
+	address := "http://" + s.workerAddress + "/connectors/shop/" + path
 	httpClient := &http.Client{Timeout: waitTimeout}
-	waitUntil(s.t, "the connector has stopped", func() bool {
-		request, err := http.NewRequestWithContext(s.t.Context(), http.MethodPut, address, nil)
+	waitUntil(s.t, "the worker accepts "+path, func() bool {
+		request, err := http.NewRequestWithContext(s.t.Context(), method, address, nil)
 		require.NoError(s.t, err)
 		response, err := httpClient.Do(request)
 		if err != nil {
@@ -163,8 +185,6 @@ func (s *javaServers) stopConnectorCleanly() {
 		defer response.Body.Close()
 		return response.StatusCode == http.StatusNoContent
 	})
-	require.FileExists(s.t, filepath.Join(s.directory, "offsets"))
-	s.connector.stop(syscall.SIGKILL)
 }
 
 // reserveAddresses returns loopback addresses that stay reserved while their servers are stopped.

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,7 +35,7 @@ type attempt struct {
 	*consumer
 	*capture.Sink
 	client *kgo.Client
-	// topics has that of each table, and then the transaction topic if there is one.
+	// topics has that of each table, and then the transaction topic and that of logical messages if there are transactions.
 	topics []*topic
 	// partitions are those that the client fetches: the first startedCounts of each topic.
 	partitions      []*partition
@@ -181,7 +182,9 @@ func (a *attempt) createConverters(ctx context.Context) (converters []*converter
 		reporter := record.Reporter{
 			OnInvalid: a.LogInvalidValue,
 			OnMissingColumns: func(table *mapping.Table, names []string) {
-				a.Logger.Warn("the first record lacks mapped fields, which count as null", "table", table, "fields", names)
+				if a.Mapping.Debezium == nil {
+					a.Logger.Warn("the first record lacks mapped fields, which count as null", "table", table, "fields", names)
+				}
 			},
 		}
 		catalog, err := record.NewCatalog(ctx, a.Mapping, timedCluster{a.Sink}, reporter)
@@ -213,7 +216,7 @@ func (a *attempt) createSequencer(ctx context.Context, mapper *record.Mapper, fi
 		return a.startReplacement(ctx, mapper)
 	}
 	log := a.topics[tableCount].partitions[0]
-	a.transactions = newTransactionSequencer(a.topics[:tableCount], log, a.positions, a.newestSnapshot)
+	a.transactions = newTransactionSequencer(a.topics[:tableCount], log, a.topics[tableCount+1], a.positions, a.newestSnapshot)
 	a.sequencer = a.transactions
 	if a.transactions.snapshot == nil {
 		return nil
@@ -282,7 +285,7 @@ func (a *attempt) queueChunk(ctx context.Context, fetched *chunk) error {
 			return err
 		}
 	}
-	if err := checkCompactedIDs(t, fetched.idOutsideKey); err != nil {
+	if err := cmp.Or(checkCompactedIDs(t, fetched.idOutsideKey), checkMovableIDs(t, fetched)); err != nil {
 		return err
 	}
 	if err := queueChanges(p, fetched.changes); err != nil {
@@ -440,6 +443,10 @@ func (a *attempt) completeInitialLoad(ctx context.Context) error {
 	}
 	if err := a.batch.writer.Flush(ctx); err != nil {
 		return err
+	}
+	if a.transactions != nil && a.positions.Catalog.Position == 0 {
+		a.Logger.Warn("no heartbeat has listed the database's tables, so capture would not notice a dropped or replaced table",
+			"remedy", a.transactions.describeHeartbeatSetting())
 	}
 	err := a.CompleteInitialLoad(ctx)
 	a.isLoadComplete = err == nil

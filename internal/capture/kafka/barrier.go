@@ -10,6 +10,7 @@ import (
 	"github.com/twmb/franz-go/pkg/kerr"
 	"github.com/twmb/franz-go/pkg/kgo"
 	"github.com/twmb/franz-go/pkg/kmsg"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bilmora/genpin/internal/capture"
 )
@@ -54,26 +55,39 @@ type barrierLister struct {
 	names      []string
 	tableCount int
 	previous   *barrier
+	// layout has the partitions of each topic as they were last described, or is nil after a failure.
+	layout [][]kmsg.MetadataResponseTopicPartition
 }
 
-func (l *barrierLister) listBarrier(ctx context.Context, marker uint64) (*barrier, error) {
+func (l *barrierLister) listBarrier(ctx context.Context, marker uint64) (_ *barrier, err error) {
+	defer func() {
+		if err != nil {
+			l.layout = nil
+		}
+	}()
 	b := &barrier{time: time.Now(), marker: marker, topics: make([]listedTopic, len(l.names))}
 	isIndependent := l.tableCount == len(l.names)
-	if isIndependent && l.previous != nil {
+	if isIndependent && l.layout != nil {
 		l.listEarlierOffsets(ctx, b)
 	}
 	partitionCounts, err := l.describeTopics(ctx, b)
 	if err != nil {
 		return nil, err
 	}
+	// With transactions, a commit's time proves a marker, and a deposed leader has no new commit.
+	if isIndependent && marker != 0 {
+		if err := l.confirmLeaders(ctx); err != nil {
+			return nil, err
+		}
+	}
 	logCounts := make([]int, len(l.names))
 	tableCounts := make([]int, len(l.names))
 	grownCounts := make([]int, len(l.names))
 	for index, count := range partitionCounts {
-		if index < l.tableCount {
-			tableCounts[index] = count
-		} else {
+		if index == l.tableCount {
 			logCounts[index] = count
+		} else {
+			tableCounts[index] = count
 		}
 		if l.previous == nil || count > len(l.previous.topics[index].endOffsets) {
 			grownCounts[index] = count
@@ -119,14 +133,18 @@ func (l *barrierLister) listEarlierOffsets(ctx context.Context, b *barrier) {
 	}
 }
 
-// describeTopics sets the ids of b, and returns the number of partitions of each topic. It
+// describeTopics sets the ids of b and l.layout, and returns the number of partitions of each topic. It
 // bypasses the client's cache.
 func (l *barrierLister) describeTopics(ctx context.Context, b *barrier) ([]int, error) {
 	request := kmsg.NewPtrMetadataRequest()
 	for _, name := range l.names {
 		request.Topics = append(request.Topics, kmsg.MetadataRequestTopic{Topic: &name})
 	}
-	response, err := request.RequestWith(ctx, l.client)
+	response, err := request.RequestWith(ctx, l.getRequestor())
+	if err != nil && l.layout != nil {
+		// The client may not know that broker any more.
+		return nil, fmt.Errorf("%w: connect to Kafka: %w", capture.ErrTransient, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("connect to Kafka: %w", err)
 	}
@@ -137,60 +155,92 @@ func (l *barrierLister) describeTopics(ctx context.Context, b *barrier) ([]int, 
 		}
 	}
 	counts := make([]int, len(l.names))
+	l.layout = make([][]kmsg.MetadataResponseTopicPartition, len(l.names))
 	for index, name := range l.names {
 		described := describedByName[name]
-		if err := kerr.ErrorForCode(described.ErrorCode); err != nil && !errors.Is(err, kerr.UnknownTopicOrPartition) {
+		err := kerr.ErrorForCode(described.ErrorCode)
+		isOptional := index > l.tableCount && errors.Is(err, kerr.TopicAuthorizationFailed)
+		if err != nil && !errors.Is(err, kerr.UnknownTopicOrPartition) && !isOptional {
 			return nil, fmt.Errorf("describe topic %s: %w", name, err)
+		}
+		for _, part := range described.Partitions {
+			if part.Leader < 0 {
+				return nil, fmt.Errorf("describe topic %s, partition %d: %w", name, part.Partition, kerr.LeaderNotAvailable)
+			}
 		}
 		b.topics[index].id = described.TopicID
 		counts[index] = len(described.Partitions)
+		l.layout[index] = described.Partitions
 	}
 	return counts, nil
 }
 
-// listOffsets calls setOffsets with the offsets at timestamp of each topic that has a nonzero partition count.
+// listOffsets calls setOffsets with the offsets at timestamp of each topic that has a nonzero partition count. It asks
+// the leaders of l.layout, because the client would ask any broker for them.
 func (l *barrierLister) listOffsets(
 	ctx context.Context, partitionCounts []int, timestamp int64, setOffsets func(topicIndex int, offsets []int64),
 ) error {
-	request := kmsg.NewPtrListOffsetsRequest()
+	requestByLeader := map[int32]*kmsg.ListOffsetsRequest{}
 	offsetsByName := map[string][]int64{}
-	missingCount := 0
 	for index, count := range partitionCounts {
 		if count == 0 {
 			continue
 		}
-		requested := kmsg.ListOffsetsRequestTopic{Topic: l.names[index]}
-		for partitionIndex := range int32(count) {
+		name := l.names[index]
+		for _, described := range l.layout[index] {
+			if requestByLeader[described.Leader] == nil {
+				requestByLeader[described.Leader] = kmsg.NewPtrListOffsetsRequest()
+			}
+			request := requestByLeader[described.Leader]
+			if len(request.Topics) == 0 || request.Topics[len(request.Topics)-1].Topic != name {
+				request.Topics = append(request.Topics, kmsg.ListOffsetsRequestTopic{Topic: name})
+			}
 			part := kmsg.NewListOffsetsRequestTopicPartition()
-			part.Partition = partitionIndex
+			part.Partition = described.Partition
+			part.CurrentLeaderEpoch = described.LeaderEpoch
 			part.Timestamp = timestamp
+			requested := &request.Topics[len(request.Topics)-1]
 			requested.Partitions = append(requested.Partitions, part)
 		}
-		request.Topics = append(request.Topics, requested)
-		offsetsByName[requested.Topic] = make([]int64, count)
-		setOffsets(index, offsetsByName[requested.Topic])
-		missingCount += count
+		offsetsByName[name] = slices.Repeat([]int64{-1}, count)
+		setOffsets(index, offsetsByName[name])
 	}
-	if missingCount == 0 {
-		return nil
+	var group errgroup.Group
+	for leaderID, request := range requestByLeader {
+		group.Go(func() error { return l.requestOffsets(ctx, leaderID, request, offsetsByName) })
 	}
-	response, err := request.RequestWith(ctx, l.client)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for name, offsets := range offsetsByName {
+		if slices.Min(offsets) < 0 {
+			return fmt.Errorf("%w: the brokers did not list all offsets of topic %s", capture.ErrTransient, name)
+		}
+	}
+	return nil
+}
+
+// requestOffsets sets the elements of offsetsByName for the partitions of request.
+func (l *barrierLister) requestOffsets(
+	ctx context.Context, leaderID int32, request *kmsg.ListOffsetsRequest, offsetsByName map[string][]int64,
+) error {
+	response, err := request.RequestWith(ctx, l.client.Broker(int(leaderID)))
 	if err != nil {
-		return fmt.Errorf("list the offsets of the topics: %w", err)
+		return fmt.Errorf("%w: list the offsets of the topics at broker %d: %w", capture.ErrTransient, leaderID, err)
 	}
 	for _, listed := range response.Topics {
 		for _, part := range listed.Partitions {
 			if err := kerr.ErrorForCode(part.ErrorCode); err != nil {
+				// The leader or its epoch has changed since the description.
+				if errors.Is(err, kerr.FencedLeaderEpoch) {
+					err = kerr.NotLeaderForPartition
+				}
 				return fmt.Errorf("list the offsets of topic %s, partition %d: %w", listed.Topic, part.Partition, err)
 			}
-			if offsets := offsetsByName[listed.Topic]; uint(part.Partition) < uint(len(offsets)) && part.Offset >= 0 {
+			if offsets := offsetsByName[listed.Topic]; uint(part.Partition) < uint(len(offsets)) {
 				offsets[part.Partition] = part.Offset
-				missingCount--
 			}
 		}
-	}
-	if missingCount != 0 {
-		return fmt.Errorf("%w: the brokers did not list the offsets of %d partitions", capture.ErrTransient, missingCount)
 	}
 	return nil
 }

@@ -19,9 +19,21 @@ const (
 	unsupportedKind
 	beginKind
 	endKind
-	// startKind is the notification that a snapshot has started, and notificationKind any other about a snapshot.
+	// startKind is the notification that a snapshot has started, resumeKind that the connector has started without one,
+	// and notificationKind any other about a snapshot.
 	startKind
+	resumeKind
 	notificationKind
+	// heartbeatKind is a logical message of the connector's heartbeat.action.query.
+	heartbeatKind
+)
+
+// keyUpdateHalf is set in the two records, with one position, that Debezium writes for an update of a primary key.
+type keyUpdateHalf uint8
+
+const (
+	deleteHalf keyUpdateHalf = 1 << iota
+	createHalf
 )
 
 // position is where the reading of a partition continues.
@@ -37,8 +49,11 @@ type change struct {
 	next        position
 	recordBytes int
 	kind        changeKind
-	events      []*genpinv1.Event
-	eventBytes  int
+	half        keyUpdateHalf
+	// needsFullIdentity says that err does not apply if the table has REPLICA IDENTITY FULL.
+	needsFullIdentity bool
+	events            []*genpinv1.Event
+	eventBytes        int
 	// writeKeys has a nonzero hash for each event of an independent record, or is nil. Two events whose order matters
 	// have the same.
 	writeKeys []uint64
@@ -57,8 +72,16 @@ type change struct {
 	valueDigest [2]uint64
 	// changeCounts has, in an END, the number of changes to each table of the mapping.
 	changeCounts []int64
-	// commitTime is that of an END or a change, by the source's clock.
+	// unmappedTable is, in an END, a changed table that the mapping lacks, or is empty.
+	unmappedTable string
+	// columns has those of the new row if the table's mapping selects all, and is nil otherwise.
+	columns []string
+	// catalog is that of a heartbeat, or nil.
+	catalog *sourceCatalog
+	// commitTime is that of an END or a change, or the start of a snapshot's transaction, by the source's clock.
 	commitTime time.Time
-	// readTime is when the connector made a record that belongs to no transaction, in Unix milliseconds of its own clock.
+	// clockLead is how far the commitTime of an END was in the future when it arrived.
+	clockLead time.Duration
+	// readTime is when the connector made the record, in Unix milliseconds of its own clock.
 	readTime int64
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -81,7 +82,13 @@ func (c checkpoint) restoreTopics(file *mapping.File, now time.Time) ([]*topic, 
 		topics = append(topics, t)
 	}
 	if transactionTopic != "" {
-		topics = append(topics, &topic{name: transactionTopic})
+		topics = append(topics, &topic{name: transactionTopic}, &topic{name: file.GetMessageTopic(), hasMessages: true})
+	}
+	for name, saved := range c.Topics {
+		if saved.HasEvents && !slices.ContainsFunc(topics, func(t *topic) bool { return t.name == name }) {
+			return nil, fmt.Errorf("topic %s has left the mapping, and its saved items would keep their values; those that "+
+				"fit no table of the new mapping stay until you delete them%s", name, startOverRemedy)
+		}
 	}
 	for _, t := range topics {
 		saved, isSaved := c.Topics[t.name]
@@ -89,7 +96,7 @@ func (c checkpoint) restoreTopics(file *mapping.File, now time.Time) ([]*topic, 
 		case isSaved && saved.Definition != t.definition:
 			return nil, fmt.Errorf("the mapping of topic %s differs from the one that gave the saved items%s",
 				t.name, startOverRemedy)
-		case !isSaved && transactionTopic != "" && len(c.Topics) > 0:
+		case !isSaved && transactionTopic != "" && !t.hasMessages && len(c.Topics) > 0:
 			return nil, fmt.Errorf("topic %s is new in the mapping, and was not part of the saved transactions%s",
 				t.name, startOverRemedy)
 		case len(saved.Offsets) != len(saved.LeaderEpochs) || len(saved.SettledOffsets) > len(saved.Offsets):

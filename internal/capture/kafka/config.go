@@ -32,6 +32,7 @@ const (
 	// reconnectDelay is far below the lag at which reads fail, so that it adds little to a failover.
 	reconnectDelay = 200 * time.Millisecond
 	maxFetchBytes  = 16 << 20
+	clientID       = "genpin-capture"
 )
 
 // Config says how to reach the brokers and the schema registry. No error or log has Password or RegistryURL's password.
@@ -56,7 +57,7 @@ func (c Config) listClientOptions() ([]kgo.Opt, error) {
 	}
 	options := []kgo.Opt{
 		kgo.SeedBrokers(c.Brokers...),
-		kgo.ClientID("genpin-capture"),
+		kgo.ClientID(clientID),
 		kgo.DisableClientMetrics(),
 		kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		// A partition that ends in the marker of a transaction would otherwise never reach its end offset.

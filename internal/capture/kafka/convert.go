@@ -23,9 +23,10 @@ type converter struct {
 	skippedRanges   skippedRanges
 
 	values, keys record.Decoder
-	// envelope and the rows are reused for each record.
-	envelope       envelope
-	oldRow, newRow []mapping.Value
+	// envelope, the rows and tombstoneEvents are reused for each record.
+	envelope        envelope
+	oldRow, newRow  []mapping.Value
+	tombstoneEvents []*genpinv1.Event
 	// events has those of the current chunk. Its changes refer to parts of it.
 	events []*genpinv1.Event
 	// writeKeys is shared in the same way.
@@ -79,8 +80,10 @@ func (c *converter) convertChunk(ctx context.Context, fetched *chunk) error {
 	}
 	hasKey := func(source *kgo.Record) bool { return len(source.Key) > 0 && !source.Attrs.IsControl() }
 	if index := slices.IndexFunc(fetched.records, hasKey); index >= 0 && c.file.Debezium != nil && !c.isTransactional {
-		_, name, err := c.findIDOutsideKey(ctx, c.mapper.Tables[fetched.topicIndex], fetched.records[index])
+		table := c.mapper.Tables[fetched.topicIndex]
+		key, name, err := c.findIDOutsideKey(ctx, table, fetched.records[index])
 		fetched.idOutsideKey = name
+		fetched.keyOutsideIDs = findColumnOutsideIDs(table, key)
 		return err
 	}
 	return nil
@@ -118,6 +121,13 @@ func (c *converter) computeWriteKeys(table *mapping.Table, source *kgo.Record, e
 }
 
 func (c *converter) convertRecord(ctx context.Context, fetched *chunk, source *kgo.Record, converted *change) error {
+	if isMessage := fetched.topicIndex > len(c.mapper.Tables); isMessage {
+		// Applications can write any messages.
+		if err := c.convertMessage(ctx, source, converted); !isInvalid(err) {
+			return err
+		}
+		return nil
+	}
 	// The mark of a record of the transaction topic goes to the first table.
 	isBoundary := fetched.topicIndex == len(c.mapper.Tables)
 	table := c.mapper.Tables[fetched.topicIndex%len(c.mapper.Tables)]
@@ -135,6 +145,9 @@ func (c *converter) convertRecord(ctx context.Context, fetched *chunk, source *k
 	default:
 		err = c.convertPlainRecord(ctx, table, source, source == fetched.firstRecord)
 	}
+	if errors.Is(err, record.ErrNullValue) && !isBoundary {
+		err = c.convertTombstone(ctx, table, source)
+	}
 	if err == nil {
 		return nil
 	}
@@ -143,6 +156,13 @@ func (c *converter) convertRecord(ctx context.Context, fetched *chunk, source *k
 		converted.err = fmt.Errorf("%s: %w", origin, err)
 		return nil
 	}
+	if errors.Is(err, record.ErrUnknownSchema) {
+		if !c.skippedRanges.contains(source) {
+			return fmt.Errorf("%s: %w; if the record is no Avro, restart with --skip-bad-records %s:%d:%d", origin, err,
+				source.Topic, source.Partition, source.Offset)
+		}
+		err = record.NewInvalidError("%v", record.ErrUnknownSchema)
+	}
 	if !isInvalid(err) {
 		return err
 	}
@@ -150,7 +170,9 @@ func (c *converter) convertRecord(ctx context.Context, fetched *chunk, source *k
 	if hasKey := c.file.Debezium != nil || len(table.Binding.Table.KeyColumns) > 0; hasKey && !isBoundary {
 		var keyErr error
 		if keyRow, keyErr = c.readKeyRow(ctx, table, source); keyErr != nil && !isInvalid(keyErr) {
-			return keyErr
+			if !errors.Is(keyErr, record.ErrUnknownSchema) || !c.skippedRanges.contains(source) {
+				return keyErr
+			}
 		}
 	}
 	// A record that no transaction or snapshot counts cannot hide a change, which is awaited instead.
@@ -245,6 +267,9 @@ func (c *converter) convertPlainRecord(
 	case hasEnvelope(object):
 		return record.NewInvalidError("the record has Debezium's envelope, unlike the topic's first record")
 	}
+	if table.LacksEveryColumn(object) {
+		return record.NewInvalidError("the record has none of the fields %q", table.Named.All)
+	}
 	var key record.Object
 	isMissing := func(name string) bool { return record.FindField(object.Fields, name) == nil }
 	switch keyColumns := table.Binding.Table.KeyColumns; {
@@ -264,29 +289,70 @@ func (c *converter) convertPlainRecord(
 	if err := table.Prepare(ctx, object, key); err != nil {
 		return err
 	}
+	hasKey, hasUnusableKey, err := c.readTombstoneEvents(ctx, table, source)
+	if err != nil {
+		return err
+	}
 	c.newRow = table.NewRow(c.newRow)
 	table.ReadRow(c.newRow, object)
 	table.ReadKey(c.newRow, key)
 	if err := table.CompleteRow(c.newRow); err != nil {
 		return err
 	}
-	if len(table.Binding.Table.KeyColumns) > 0 && table.Binding.HasUnusableID(c.newRow) {
+	if len(table.Binding.Table.KeyColumns) > 0 && !hasUnusableKey && table.Binding.HasUnusableID(c.newRow) {
 		// Unless the record's key has the same id, it names other items, which must not keep their values.
-		if keyRow, err := c.readKeyRow(ctx, table, source); err != nil && !isInvalid(err) {
-			return err
-		} else if !table.Binding.HasUnusableID(keyRow) {
-			return record.NewInvalidError("the fields %q give an id that cannot be saved", table.Named.IDs)
-		}
+		return record.NewInvalidError("the fields %q give an id that cannot be saved", table.Named.IDs)
 	}
 	// The row is its own predecessor, so an item that it no longer gives is deleted.
 	eventCount := len(c.events)
 	if err := c.appendEvents(table, c.newRow, c.newRow); err != nil {
 		return err
 	}
+	if len(c.events) > eventCount && hasKey {
+		return c.checkTombstoneEvents(table, source, eventCount, isFirst)
+	}
 	if len(c.events) > eventCount {
 		return nil
 	}
 	return fmt.Errorf("%w, because each has a null among the fields %q", errNoItem, table.Named.IDs)
+}
+
+// readTombstoneEvents sets c.tombstoneEvents to what a tombstone with the key of source would give. It returns false if
+// that would stop capture instead. It sets the kinds of the key's columns, so the value must be read afterwards.
+func (c *converter) readTombstoneEvents(
+	ctx context.Context, table *record.Table, source *kgo.Record,
+) (hasKey, hasUnusableID bool, _ error) {
+	if len(table.Binding.Table.KeyColumns) == 0 || len(source.Key) == 0 {
+		return false, false, nil
+	}
+	keyRow, err := c.readKeyRow(ctx, table, source)
+	if err != nil && !isInvalid(err) {
+		return false, false, err
+	}
+	c.tombstoneEvents = table.Binding.AppendDeletes(c.tombstoneEvents[:0], keyRow)
+	return keyRow != nil, table.Binding.HasUnusableID(keyRow), nil
+}
+
+// checkTombstoneEvents applies on_invalid to c.newRow, whose events start at eventIndex, unless c.tombstoneEvents would
+// delete its items.
+func (c *converter) checkTombstoneEvents(table *record.Table, source *kgo.Record, eventIndex int, isFirst bool) error {
+	isKept := func(event *genpinv1.Event) bool {
+		key := mapping.GetEventKey(event)
+		return !slices.ContainsFunc(c.tombstoneEvents, func(other *genpinv1.Event) bool { return mapping.GetEventKey(other) == key })
+	}
+	if !slices.ContainsFunc(c.events[eventIndex:], isKept) {
+		return nil
+	}
+	c.events = c.events[:eventIndex]
+	cause := fmt.Errorf("the record's key and its value give different ids from the fields %q, so a tombstone would not "+
+		"delete its items; give keys and values the same types and schemas", table.Named.IDs)
+	if isFirst {
+		return newRefusal(`%v, or remove "key" from the mapping if the topic has no tombstones`, cause)
+	}
+	if err := c.appendMarks(table, source, c.newRow, cause, false); err != nil {
+		return &refusalError{err}
+	}
+	return nil
 }
 
 func (c *converter) appendEvents(table *record.Table, oldRow, newRow []mapping.Value) error {

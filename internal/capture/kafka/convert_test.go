@@ -77,7 +77,7 @@ func TestEnvelopesWithAndWithoutThePreviousRow(t *testing.T) {
 		{edges, "d", `{"id": 1, "owner": 0, "model": ""}`, `null`, "^stop: .* the delete has only the row's key"},
 		{"replica_identity_full: true, " + edges, "d", `{"id": 1, "owner": null}`, `null`, "^$"},
 		{edges, "c", `null`, `{"id": 1, "owner": {"a": 1}}`, "^MarkInvalid .*cannot be part of an id$"},
-		{edges, "c", `null`, `{"other": 1}`, "^stop: .*none of the fields.*--skip-bad-records devices:0:0 "},
+		{edges, "c", `null`, `{"other": 1}`, `^stop: .*lacks column "id", which is in an id`},
 		{documents, "u", `{"id": 1, "embedding": [1]}`, `{"id": 1, "embedding": null}`, "^RetractDocument$"},
 		{documents, "u", `null`, `{"id": 1, "embedding": null}`, `^MarkInvalid "d-1": .* NULL or an unchanged`},
 		{documents, "u", `null`, `{"id": 1, "embedding": [1], "note": "x"}`, "^PutDocument$"},
@@ -262,4 +262,47 @@ func BenchmarkConvertRecord(b *testing.B) {
 		require.NoError(b, c.convertChunk(b.Context(), fetched))
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*maxChunkRecordCount), "ns/record")
+}
+
+func TestColumnThatAnEnvelopeLacksIsNotNull(t *testing.T) {
+	c := newTestConverter(t, independentHeader+`tables: [{table: d, features: [{group: d, id: "d-{id}", columns: [fee], types: {fee: int64}}],
+    keys: [{name: phone, value: "{phone}", entity: "d-{id}"}]}]`)
+	describe := func(after string) string {
+		return describeChange(t, c, `{"id": 1}`, `{"op": "c", "after": `+after+`, "source": {"connector": "postgresql"}}`)
+	}
+	require.Equal(t, "PutFeatures", describe(`{"id": 1, "fee": null, "phone": null}`))
+	require.Regexp(t, `^MarkInvalid "d-1": the record lacks the column`, describe(`{"id": 1, "phone": null}`))
+	require.Regexp(t, `^stop: .*lacks column "phone"`, describe(`{"id": 1, "fee": 1}`))
+}
+
+func TestFormsOfAPlainRecord(t *testing.T) {
+	c := newTestConverter(t, `tables: [{topic: d, key: [id], nodes: [{type: d, id: "d-{id}", properties: [calls]}]}]`)
+	const schema = `"schema": {"type": "struct", "fields": [{"field": "id", "type": "int32", "name": "io.debezium.time.Date"}]}`
+	for _, test := range []struct{ key, value, expected string }{
+		{"1", `null`, "^DeleteNode$"},
+		{"1", `{` + schema + `, "payload": null}`, "^DeleteNode$"},
+		{"1", `{` + schema + `, "payload": null}`, "^DeleteNode$"},
+		{"1", `{"payload": null, ` + schema + `}`, "^DeleteNode$"},
+		{"1970-01-02", `{"payload": {"id": 1}, ` + schema + `}`, "^PutNode$"},
+		{"1", `{` + schema + `, "payload": {"id": 1}}`, `^MarkInvalid "d-1970-01": .*give different ids`},
+		{"007", `{"id": 7}`, `^MarkInvalid "d-7": .*give different ids`},
+		{"7", `{"id": 7.0}`, "^PutNode$"},
+		{"7", `{"error": "x"}`, `^MarkInvalid "d-7": the record has none of the fields`},
+	} {
+		require.Regexp(t, test.expected, describeChange(t, c, test.key, test.value), test)
+	}
+}
+
+func TestIDThatCanPassBetweenPartitionsIsRefused(t *testing.T) {
+	for items, isMovable := range map[string]bool{
+		`nodes: [{type: n, id: "n-{phone}"}]`:                         true,
+		`keys: [{name: phone, value: "{phone}", entity: "n-{id}"}]`:   true,
+		`edges: [{type: has, source: "n-{phone}", target: "n-{id}"}]`: false,
+	} {
+		c := newTestConverter(t, independentHeader+"tables: [{table: d, "+items+"}]")
+		fetched := &chunk{records: []*kgo.Record{{Key: []byte(`{"id": 1}`)}}}
+		require.NoError(t, c.convertChunk(t.Context(), fetched))
+		require.NoError(t, checkMovableIDs(&topic{partitions: make([]*partition, 1)}, fetched))
+		require.Equal(t, isMovable, checkMovableIDs(&topic{partitions: make([]*partition, 2)}, fetched) != nil, items)
+	}
 }

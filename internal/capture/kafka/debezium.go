@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
@@ -78,10 +79,14 @@ func (c *converter) convertBoundary(ctx context.Context, source *kgo.Record, con
 		return err
 	}
 	if parsed, isNotification := parseNotification(object); isNotification {
-		converted.kind = notificationKind
-		if parsed.isStart {
+		converted.readTime = parsed.time
+		switch {
+		case parsed.isStart:
 			converted.kind = startKind
-			converted.readTime = parsed.time
+		case parsed.isSkip:
+			converted.kind = resumeKind
+		default:
+			converted.kind = notificationKind
 		}
 		return nil
 	}
@@ -106,14 +111,20 @@ func (c *converter) convertBoundary(ctx context.Context, source *kgo.Record, con
 	}
 	converted.kind = endKind
 	converted.commitTime = findTime(object.Fields)
+	converted.clockLead = time.Until(converted.commitTime)
 	converted.changeCounts = make([]int64, len(c.file.Tables))
 	for _, collection := range collections {
 		if index := findTable(c.file.Tables, collection.Name); index >= 0 {
 			converted.changeCounts[index] = collection.ChangeCount
+		} else if !strings.Contains(collection.Name, messageCollection) {
+			converted.unmappedTable = collection.Name
 		}
 	}
 	return nil
 }
+
+// messageCollection is part of the name under which an END counts logical messages.
+const messageCollection = "LogicalDecodingMessageId"
 
 const onlyPostgreSQL = `capture follows the transactions only of Debezium's connector for PostgreSQL; ` +
 	`set "independent_records: true" under "debezium" if no two records need to become visible together`
@@ -124,6 +135,7 @@ func (c *converter) readOrder(table *mapping.Table, operation string, converted 
 	converted.kind = unsupportedKind
 	converted.logPosition = parseCount(findText(source, "lsn"))
 	converted.previousCommit = parsePreviousCommit(findText(source, "sequence"))
+	converted.commitTime = findTime(source)
 	marker := string(findText(source, "snapshot"))
 	switch {
 	case string(findText(source, "connector")) != "postgresql":
@@ -141,7 +153,6 @@ func (c *converter) readOrder(table *mapping.Table, operation string, converted 
 		return newRefusal("the record is not a change of table %s; each topic must have one table%s", table, snapshotRemedy)
 	}
 	converted.kind = transactionKind
-	converted.commitTime = findTime(source)
 	converted.transactionID, _ = parseTransactionID(findText(transaction, "id"))
 	converted.number = int64(parseCount(findText(transaction, "data_collection_order")))
 	return nil
@@ -163,8 +174,9 @@ func (c *converter) convertEnvelope(
 	}
 	if c.isTransactional {
 		err := c.readOrder(table.Binding.Table, operation, converted)
-		if converted.kind != transactionKind {
-			converted.readTime = findTime(object.Fields).UnixMilli()
+		converted.readTime = findTime(object.Fields).UnixMilli()
+		converted.half = findKeyUpdateHalf(source)
+		if converted.kind == snapshotKind {
 			for index, seed := range digestSeeds {
 				converted.valueDigest[index] = maphash.Bytes(seed, source.Value)
 			}
@@ -186,18 +198,21 @@ func (c *converter) convertEnvelope(
 	if err := table.Prepare(ctx, after, record.Object{}); err != nil {
 		return err
 	}
+	if c.isTransactional && table.Named.SelectsAll {
+		converted.columns = table.ListFieldNames(after)
+	}
 	var oldRow []mapping.Value
 	if operation == "u" && len(before.Fields) > 0 {
 		c.oldRow = table.NewRow(c.oldRow)
 		oldRow = c.oldRow
 		table.ReadRow(oldRow, before)
-		if err := table.CompleteRow(oldRow); err != nil {
+		if err := c.completeRow(table, oldRow); err != nil {
 			return err
 		}
 	}
 	c.newRow = table.NewRow(c.newRow)
 	table.ReadRow(c.newRow, after)
-	if err := table.CompleteRow(c.newRow); err != nil {
+	if err := c.completeRow(table, c.newRow); err != nil {
 		return err
 	}
 	if operation != "r" {
@@ -214,6 +229,27 @@ func (c *converter) convertEnvelope(
 		oldRow = c.newRow
 	}
 	return c.appendEvents(table, oldRow, c.newRow)
+}
+
+// missingColumnCause explains a field that an envelope lacks. Debezium writes a NULL as null.
+const missingColumnCause = "it was renamed, dropped or excluded, is generated, or has a type that Debezium does not know"
+
+var missingValueCause = []byte("the record lacks the column; " + missingColumnCause)
+
+// completeRow makes each value of row Invalid that the mapping names and the envelope lacks.
+func (c *converter) completeRow(table *record.Table, row []mapping.Value) error {
+	for _, name := range table.Named.All {
+		value := &row[table.FindColumn(name)]
+		if value.State != mapping.Unavailable {
+			continue
+		}
+		if slices.Contains(table.Named.IDs, name) {
+			return newRefusal("the record lacks column %q, which is in an id; %s; correct the mapping or the table%s",
+				name, missingColumnCause, c.getRemedy())
+		}
+		*value = mapping.Value{State: mapping.Invalid, Text: missingValueCause}
+	}
+	return table.CompleteRow(row)
 }
 
 // getRemedy returns how an operator gets past a refused record.
@@ -239,6 +275,17 @@ func (c *converter) findIDOutsideKey(
 	return key, "", nil
 }
 
+// findColumnOutsideIDs returns a column of the record's key that the ids of some item lack, or "". Such an item can pass
+// from one row to another.
+func findColumnOutsideIDs(table *record.Table, key record.Object) string {
+	for _, field := range key.Fields {
+		if name := string(field.Name); !table.Binding.Table.IsInEachID(name) {
+			return name
+		}
+	}
+	return ""
+}
+
 // requireKeyIDs fails unless an update cannot have changed an id, because a change of the key is a delete and a create.
 func (c *converter) requireKeyIDs(ctx context.Context, table *record.Table, source *kgo.Record) error {
 	_, name, err := c.findIDOutsideKey(ctx, table, source)
@@ -254,7 +301,7 @@ func (c *converter) convertDelete(
 ) error {
 	c.oldRow = table.NewRow(c.oldRow)
 	table.ReadRow(c.oldRow, before)
-	if err := table.CompleteRow(c.oldRow); err != nil {
+	if err := c.completeRow(table, c.oldRow); err != nil {
 		return err
 	}
 	if err := c.appendEvents(table, c.oldRow, nil); err != nil {
@@ -275,6 +322,7 @@ func (c *converter) convertDelete(
 	cause := record.NewInvalidError("the delete has only the row's key, so it may lack column %q, which is in an id; %s",
 		name, fullIdentityRemedy)
 	converted.err = c.appendMarks(table, source, nil, cause, false)
+	converted.needsFullIdentity = true
 	return nil
 }
 

@@ -24,6 +24,8 @@
 // is written while another partition has an unsettled write of it is marked. The checkpoint has the settled offsets, and
 // an attempt reads the records from there again before it applies any, so a restart changes nothing.
 //
+// A barrier proves a marker only if each leader has reached Kafka's controller since the marker's creation.
+//
 // A missing offset may have been a tombstone. A tombstoneGuard decides whether that can have expired unread.
 //
 // # Debezium's transactions
@@ -35,7 +37,13 @@
 // An END has the position of its commit, and the number of changes to each table. A change has its transaction's id,
 // its number among that transaction's changes to the table, and the position of the previous commit. An END at or below
 // the applied position is a repetition, and so is a change whose previous commit is below it. For a new END, the
-// sequencer takes each table's changes by their numbers from whichever partition has the next one at its head.
+// sequencer takes each table's changes by their numbers from whichever partition has the next one at its head. It
+// drops a change as a repetition only if its position is not above those that were applied.
+//
+// A connector that starts again within a transaction may number the rest from 1, and then count only that rest. It
+// repeats the BEGIN first. The changes of an interrupted transaction are therefore taken in any order, and each item
+// keeps the one with the highest position. What earlier runs wrote is below a barrier after the END, and the END's count
+// proves the rest. That rest can be behind an earlier run's later transactions, which then join the unit.
 //
 // The connector can save its offset between a commit and its END, which is then never written. All changes of that
 // transaction precede the next BEGIN in time, so the sequencer takes those below a barrier into the next END's unit.
@@ -47,6 +55,9 @@
 // interrupted, so the sequencer skips to the newest manifest. With an existing slot, the connector reads each table at
 // its own time, and then sends the transactions since the snapshot's start. So the unit ends only at a commit that
 // follows the last of those reads.
+//
+// Debezium writes nothing for DDL. Each heartbeat therefore emits the catalog of tables as a logical message, and an END is
+// applied only once a catalog that was read after its commit shows the mapped tables unchanged.
 //
 // An END proves a marker if it was written after the marker's barrier, and committed after the marker's creation. The
 // first condition needs no clock, and notices a connector that has stopped. The second notices one that is behind.

@@ -38,6 +38,8 @@ type chunk struct {
 	err       error
 	// idOutsideKey is a column of the ids that the keys of Debezium's independent records lack, or is empty.
 	idOutsideKey string
+	// keyOutsideIDs is a column of those keys that the ids of some item lack, or is empty.
+	keyOutsideIDs string
 }
 
 // bufferPool is a kgo.PoolDecompressBytes. The client decompresses each broker's batches in one goroutine, which

@@ -119,6 +119,17 @@ func (a *attempt) acceptGap(p *partition, offset int64) error {
 	return guard.checkGap(p.topic.compactedRecord, time.Now())
 }
 
+// checkMovableIDs returns an error if an item can pass between rows whose records have no order.
+func checkMovableIDs(t *topic, fetched *chunk) error {
+	if fetched.idOutsideKey == "" || fetched.keyOutsideIDs == "" || len(t.partitions) == 1 {
+		return nil
+	}
+	return &permanentError{fmt.Errorf("an id uses column %q and not the key's column %q, so it can pass to a row in "+
+		`another partition of topic %s, and Kafka does not say which record is newer; remove "independent_records", or let `+
+		"the connector write a snapshot to a topic with one partition%s", fetched.idOutsideKey, fetched.keyOutsideIDs, t.name,
+		startOverRemedy)}
+}
+
 // checkCompactedIDs returns an error if a record that a later one has replaced may have been the only one to delete an item.
 func checkCompactedIDs(t *topic, idOutsideKey string) error {
 	if t.compactedRecord == "" || idOutsideKey == "" {

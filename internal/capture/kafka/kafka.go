@@ -21,8 +21,6 @@ type consumer struct {
 	skippedRanges skippedRanges
 	// newestSnapshot describes the newest snapshot that an attempt has seen, or is nil.
 	newestSnapshot *manifest
-	// missingTopics are those that this process has warned about.
-	missingTopics  map[string]bool
 	isLoadComplete bool
 	// permanentErr is the first permanentError. It ends every later attempt.
 	permanentErr error
@@ -33,7 +31,7 @@ func NewSource(file *mapping.File, config Config) (_ capture.Source, err error) 
 	if err := file.CheckForKafka(); err != nil {
 		return nil, err
 	}
-	c := &consumer{missingTopics: map[string]bool{}}
+	c := &consumer{}
 	if c.clientOptions, err = config.listClientOptions(); err != nil {
 		return nil, err
 	}
@@ -59,6 +57,16 @@ func (c *consumer) RunAttempt(ctx context.Context, sink *capture.Sink) error {
 		return nil
 	}
 	return err
+}
+
+// DiscardOutdatedSchema implements capture.SchemaFollower.
+func (c *consumer) DiscardOutdatedSchema(ctx context.Context, sink *capture.Sink) bool {
+	current, err := timedCluster{sink}.GetOutboxSchema(ctx)
+	if err != nil || c.catalog == nil || current.Version == c.catalog.GetSchemaVersion() {
+		return false
+	}
+	c.catalog = nil
+	return true
 }
 
 // IsTransient implements capture.Source.

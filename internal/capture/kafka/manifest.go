@@ -17,7 +17,8 @@ const snapshotAggregate = "Initial Snapshot"
 
 // notification is a record with which the connector reports on a snapshot.
 type notification struct {
-	isStart bool
+	// isSkip says that the connector has started without a snapshot.
+	isStart, isSkip bool
 	// time is by the connector's clock, in Unix milliseconds.
 	time int64
 	// tableName is empty unless the connector has read all rowCount rows of that table.
@@ -32,6 +33,7 @@ func parseNotification(object record.Object) (parsed notification, isNotificatio
 	}
 	notificationType := string(findText(object.Fields, "type"))
 	parsed.isStart = notificationType == "STARTED"
+	parsed.isSkip = notificationType == "SKIPPED"
 	parsed.time = int64(parseCount(findText(object.Fields, "timestamp")))
 	var scan struct {
 		TableName string `json:"scanned_collection"`

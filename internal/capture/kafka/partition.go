@@ -16,8 +16,10 @@ type topic struct {
 	// definition identifies the mappings with which the topic's records are converted.
 	definition uint64
 	// hasEvents is true once a record of the topic has given events.
-	hasEvents  bool
-	partitions []*partition
+	hasEvents bool
+	// hasMessages is true for the topic of logical messages, which may be missing or lose records.
+	hasMessages bool
+	partitions  []*partition
 
 	// The following fields are set only if the records are independent.
 	table      *mapping.Table

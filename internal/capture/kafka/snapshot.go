@@ -7,14 +7,16 @@ import (
 	"github.com/bilmora/genpin/internal/hashtable"
 )
 
-// maxClockSkew is how far the database's clock may be ahead of the connector's.
-const maxClockSkew = 3 * time.Second
+// snapshotMargin is how long the transaction of a snapshot may have been open before the snapshot's STARTED.
+const snapshotMargin = 3 * time.Second
 
 // snapshotProgress is the state of reading the records of a snapshot.
 type snapshotProgress struct {
 	manifest
 	// minPosition is that of the last commit before the snapshot.
 	minPosition uint64
+	// isRestored is true if the first commit after the snapshot is not above that. Positions then belong to two histories.
+	isRestored bool
 	// position is that of the snapshot's records, or 0 before the first.
 	position uint64
 	// takenCounts has the number of distinct records of each table, and takenRecords their digests.
@@ -36,15 +38,13 @@ func (s *transactionSequencer) skipToSnapshot() bool {
 }
 
 // locateSnapshot takes the first END after the snapshot. A record with an earlier position is no later than the snapshot.
-func (s *transactionSequencer) locateSnapshot(end *change) error {
+func (s *transactionSequencer) locateSnapshot(end *change) {
 	if end.logPosition <= s.snapshot.minPosition {
-		return fmt.Errorf("%s has the position %d of the database, and follows a snapshot after position %d, as after a "+
-			"restore; let the connector write a snapshot to new topics", s.log.describeHead(), end.logPosition,
-			s.snapshot.minPosition)
+		s.snapshot.isRestored = true
+		s.snapshot.minPosition = 0
 	}
 	s.positions.Snapshot = end.logPosition - 1
 	s.positions.Applied = s.positions.Snapshot
-	return nil
 }
 
 // takeSnapshotRecord handles a head that is a record of some snapshot. isObsolete asks the caller to drop it. end is
@@ -67,7 +67,12 @@ func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition, 
 	case progress.addRecord(head.valueDigest):
 		progress.position = head.logPosition
 		progress.takenCounts[tableIndex]++
-		return step{kind: applyStep, change: p.pop()}, false
+		// The connector's clock gives only the duration of the reads, so its offset from the database's does not matter.
+		readDuration := time.Duration(progress.endTime-progress.startTime) * time.Millisecond
+		if readEnd := head.commitTime.Add(readDuration + snapshotMargin); readEnd.After(s.consistentTime) {
+			s.consistentTime = readEnd
+		}
+		return step{kind: applyStep, err: s.checkColumns(p.topic, head), change: p.pop()}, false
 	}
 	return step{}, true
 }
@@ -107,5 +112,6 @@ func (s *transactionSequencer) releaseSnapshot() {
 // newNotificationError takes a subject that ends in a relative pronoun.
 func (s *transactionSequencer) newNotificationError(subject string) error {
 	return fmt.Errorf("%s no notification announces, so capture cannot tell whether it has all rows; give the connector "+
-		"notification.enabled.channels=sink and notification.sink.topic.name=%s%s", subject, s.log.topic.name, snapshotRemedy)
+		"snapshot.mode=initial, notification.enabled.channels=sink and notification.sink.topic.name=%s%s",
+		subject, s.log.topic.name, snapshotRemedy)
 }

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -18,7 +19,10 @@ func newSnapshotRecord(row, logPosition uint64, readTime int64) change {
 }
 
 func newEnd(logPosition uint64) change {
-	return change{kind: endKind, logPosition: logPosition, changeCounts: []int64{0}, commitTime: time.Unix(3600, 0)}
+	return change{
+		kind: endKind, transactionID: fmt.Sprint(logPosition), logPosition: logPosition, changeCounts: []int64{0},
+		commitTime: time.Unix(3600, 0),
+	}
 }
 
 // runSequencer returns "commit" at the first unit, or else why there is none.
@@ -34,7 +38,7 @@ func runSequencer(saved sourcePositions, newest *manifest, logChanges, tableChan
 		return t
 	}
 	log := newTopic("shop.transaction", logChanges).partitions[0]
-	s := newTransactionSequencer([]*topic{newTopic("devices", tableChanges)}, log, saved, newest)
+	s := newTransactionSequencer([]*topic{newTopic("devices", tableChanges)}, log, &topic{}, saved, newest)
 	defer s.releaseSnapshot()
 	s.scan.endOffset = log.endOffset
 	for {
@@ -70,11 +74,24 @@ func TestSnapshotNeedsEachOfItsOwnRows(t *testing.T) {
 	}
 }
 
-func TestSnapshotOfARestoredDatabaseIsRefused(t *testing.T) {
-	newest := &manifest{startTime: snapshotTime, endTime: snapshotTime, rowCounts: []int{0}}
-	log := []change{{kind: startKind, readTime: snapshotTime}, newEnd(200)}
-	require.Equal(t, "commit", runSequencer(sourcePositions{Applied: 199}, newest, log, nil))
-	require.Contains(t, runSequencer(sourcePositions{Applied: 300}, newest, log, nil), "as after a restore")
+func TestSnapshotOfARestoredDatabaseReplacesTheOldHistory(t *testing.T) {
+	newest := &manifest{offset: 1, startTime: snapshotTime, endTime: snapshotTime, rowCounts: []int{1}}
+	log := []change{newEnd(300), {kind: startKind, readTime: snapshotTime}, newEnd(200)}
+	old := []change{newSnapshotRecord(1, 250, 1), {kind: transactionKind, previousCommit: 260, readTime: 2}}
+	require.Contains(t, runSequencer(sourcePositions{}, newest, log, old), "has 0 of 1 rows")
+	table := append(old, newSnapshotRecord(1, snapshotPosition, snapshotTime))
+	require.Equal(t, "commit", runSequencer(sourcePositions{}, newest, log, table))
+}
+
+func TestSnapshotEndsAfterItsReadsByTheDatabasesClock(t *testing.T) {
+	newest := &manifest{startTime: snapshotTime, endTime: snapshotTime + 10_000, rowCounts: []int{1}}
+	end := newEnd(200)
+	for age, isCommitted := range map[time.Duration]bool{9 * time.Second: false, time.Minute: true} {
+		row := newSnapshotRecord(1, snapshotPosition, snapshotTime)
+		row.commitTime = end.commitTime.Add(-age)
+		result := runSequencer(sourcePositions{}, newest, []change{{kind: startKind, readTime: snapshotTime}, end}, []change{row})
+		require.Equal(t, isCommitted, result == "commit", result)
+	}
 }
 
 func TestConnectorThatLostItsOffsetsAndTookNoSnapshotIsRefused(t *testing.T) {
@@ -83,7 +100,7 @@ func TestConnectorThatLostItsOffsetsAndTookNoSnapshotIsRefused(t *testing.T) {
 	end.changeCounts[0] = 1
 	for previousCommit, expected := range map[uint64]string{50: "^commit$", 0: "^stopped: .*snapshot.mode=initial"} {
 		table := []change{{kind: transactionKind, transactionID: "7", number: 1, previousCommit: previousCommit}}
-		log := []change{{kind: notificationKind}, end}
+		log := []change{{kind: beginKind, transactionID: "7"}, end}
 		require.Regexp(t, expected, runSequencer(sourcePositions{Applied: 50, Snapshot: 40}, nil, log, table))
 	}
 }
@@ -92,9 +109,9 @@ func TestConnectorWithoutNotificationsIsRefused(t *testing.T) {
 	const refusal = "^stopped: .*notification.sink.topic.name=shop.transaction"
 	log := []change{newEnd(200)}
 	require.Regexp(t, refusal, runSequencer(sourcePositions{}, nil, log, nil))
-	require.Equal(t, "commit", runSequencer(sourcePositions{}, nil, []change{{kind: notificationKind}, log[0]}, nil))
+	require.Regexp(t, refusal, runSequencer(sourcePositions{}, nil, []change{{kind: resumeKind}, log[0]}, nil))
 
-	saved := sourcePositions{Applied: 50, Snapshot: 40}
+	saved := sourcePositions{Applied: 50, AppliedID: "50", Snapshot: 40}
 	require.Equal(t, "commit", runSequencer(saved, nil, log, nil))
 	for _, logPosition := range []uint64{30, snapshotPosition} {
 		require.Regexp(t, refusal, runSequencer(saved, nil, log, []change{newSnapshotRecord(1, logPosition, snapshotTime)}))

@@ -28,16 +28,31 @@ var (
 
 const fullIdentityRemedy = `give the table REPLICA IDENTITY FULL, and its mapping "replica_identity_full: true"`
 
-// oldKeyHeader marks the create that, with a delete, stands for an update of the primary key.
-const oldKeyHeader = "__debezium.oldkey"
+// The headers of the delete and of the create that stand for an update of the primary key.
+const (
+	newKeyHeader = "__debezium.newkey"
+	oldKeyHeader = "__debezium.oldkey"
+)
+
+// findKeyUpdateHalf returns 0 unless source is one of those records.
+func findKeyUpdateHalf(source *kgo.Record) keyUpdateHalf {
+	for _, header := range source.Headers {
+		switch header.Key {
+		case newKeyHeader:
+			return deleteHalf
+		case oldKeyHeader:
+			return createHalf
+		}
+	}
+	return 0
+}
 
 // mayLackValues reports whether a null in a record's new row can stand for an unchanged TOAST value. oldRow may be nil.
 func mayLackValues(table *record.Table, source *kgo.Record, operation string, oldRow []mapping.Value) bool {
 	if operation == "u" {
 		return oldRow == nil
 	}
-	isOldKey := func(header kgo.RecordHeader) bool { return header.Key == oldKeyHeader }
-	return !table.Binding.Table.HasFullReplicaIdentity && slices.ContainsFunc(source.Headers, isOldKey)
+	return !table.Binding.Table.HasFullReplicaIdentity && findKeyUpdateHalf(source) == createHalf
 }
 
 func listPlaceholderForms() []string {

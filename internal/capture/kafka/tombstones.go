@@ -70,7 +70,7 @@ func (l *barrierLister) describeRetentions(ctx context.Context) ([]tombstoneRete
 		})
 	}
 	retentions := make([]tombstoneRetention, len(l.names))
-	response, err := request.RequestWith(ctx, l.client)
+	response, err := request.RequestWith(ctx, l.getRequestor())
 	if err != nil && isTransient(err) {
 		return nil, fmt.Errorf("describe the configuration of the topics: %w", err)
 	}

@@ -29,9 +29,8 @@ func (a *attempt) checkTopics(first *barrier) error {
 				"need to become visible together", t.name)
 		case a.Mapping.Debezium == nil:
 			return fmt.Errorf("topic %s does not exist", t.name)
-		case !a.missingTopics[t.name]:
-			a.missingTopics[t.name] = true
-			a.Logger.Warn("the topic does not exist, so its table is taken to be empty", "topic", t.name)
+		case a.Mapping.Debezium.IndependentRecords:
+			return fmt.Errorf("topic %s does not exist; create it if its table is empty", t.name)
 		}
 		if first.retentions != nil && first.retentions[index] == unknownRetention && len(listed.endOffsets) > 0 {
 			a.Logger.Warn("cannot describe the topic's configuration, so a gap in its offsets will stop capture; "+
@@ -60,6 +59,9 @@ func checkOffsets(t *topic, listed listedTopic) error {
 	}
 	for index, p := range t.partitions {
 		switch offset := p.committed.offset; {
+		case offset < listed.startOffsets[index] && t.hasMessages:
+			p.committed = position{offset: listed.startOffsets[index], leaderEpoch: -1}
+			p.consumed = p.committed
 		case offset < listed.startOffsets[index]:
 			return newLossError(t, index, offset, listed.startOffsets[index])
 		case offset > listed.endOffsets[index]:
@@ -104,15 +106,22 @@ func (a *attempt) applyBarrier(b *barrier) error {
 	return nil
 }
 
+// maxEarlierMessageCount bounds what a running stream reads from before it first follows the topic of logical messages.
+const maxEarlierMessageCount = 16
+
 func (a *attempt) addPartitions(t *topic, listed listedTopic) error {
 	isNewTopic := len(t.partitions) == 0
 	for index := len(t.partitions); index < len(listed.endOffsets); index++ {
 		startOffset := listed.startOffsets[index]
 		switch {
-		case startOffset == 0:
+		case t.hasMessages && isNewTopic && a.positions.Applied != 0:
+			// The messages so far may be those of days, and precede the applied commit.
+			startOffset = max(startOffset, listed.endOffsets[index]-maxEarlierMessageCount)
+		case startOffset == 0 || t.hasMessages:
+		case a.Mapping.GetTransactionTopic() != "" && a.positions.Applied == 0:
+			// The stream begins with a snapshot, and its counts and those of the ENDs show every loss.
 		case a.Mapping.GetTransactionTopic() != "":
-			return fmt.Errorf("topic %s, partition %d has lost its records before offset %d, so it may lack rows; let "+
-				"the connector write a snapshot to new topics", t.name, index, startOffset)
+			return newLossError(t, index, 0, startOffset)
 		case !isNewTopic:
 			return newLossError(t, index, 0, startOffset)
 		default:

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -9,16 +10,21 @@ import (
 // snapshotRemedy ends the messages of the stops that a newer snapshot ends.
 const snapshotRemedy = "; then reset the connector's offsets and drop its slot, so that it takes a new snapshot"
 
-// sourcePositions are the positions in the log of Debezium's source that a checkpoint has.
+// sourcePositions is what a checkpoint has about Debezium's source. A copy shares its slices and maps, so they are
+// replaced, never changed.
 type sourcePositions struct {
-	// Applied is that of the last applied commit, or Snapshot.
-	Applied uint64 `json:"applied,omitzero"`
+	// Applied is the position of the last applied commit, or Snapshot. AppliedID is the id of its transaction, or empty.
+	Applied   uint64 `json:"applied,omitzero"`
+	AppliedID string `json:"applied_id,omitzero"`
 	// Snapshot is just below the first commit after the last snapshot, whose manifest has the two times.
 	Snapshot          uint64 `json:"snapshot,omitzero"`
 	SnapshotStartTime int64  `json:"snapshot_start_time,omitzero"`
 	SnapshotEndTime   int64  `json:"snapshot_end_time,omitzero"`
 	// Unended has, in order, the id of each transaction whose BEGIN has been consumed, and not its END.
 	Unended []string `json:"unended,omitzero"`
+	// ColumnsByTopic has the columns of the last row of each table whose mapping selects all.
+	ColumnsByTopic map[string][]string `json:"columns,omitzero"`
+	Catalog        catalogState        `json:"catalog,omitzero"`
 }
 
 // transactionSequencer makes a unit of each transaction of Debezium's source, and of each snapshot with the
@@ -26,47 +32,52 @@ type sourcePositions struct {
 type transactionSequencer struct {
 	tables []*topic
 	// log is the partition of the transaction topic.
-	log       *partition
+	log *partition
+	// messages is the topic with the heartbeats' catalogs.
+	messages  *topic
 	positions sourcePositions
 	// scan is the latest result of reading ahead in log.
 	scan logScan
-	// hasNotification is true once a notification has been consumed.
-	hasNotification bool
 	// snapshot is set until each row of a snapshot has been applied.
 	snapshot *snapshotProgress
 	// consistentTime is set while the current unit has records of a snapshot. It ends at the first commit from then on.
 	consistentTime time.Time
-	// transaction is set while the changes of the transaction whose END is the head of log are read.
-	transaction *transactionProgress
+
+	// runStartTime is when the connector last started, by its clock, or 0.
+	runStartTime int64
+	// isInterrupted is true if the connector has started again within a transaction of positions.Unended.
+	isInterrupted bool
+	// renumberedIDs has those of positions.Unended whose BEGIN the connector has repeated since it last started.
+	renumberedIDs []string
+	assembler     assembler
+	// isReading is true while the changes of the transaction whose END is the head of log are read.
+	isReading bool
+
 	// lastEnd is that of the last unit that this sequencer has committed, or nil.
 	lastEnd *change
+	// clockLead is how far the database's clock is ahead of this process's, at least.
+	clockLead time.Duration
 	// failure is the cause of the stop.
 	failure error
 	// failureLogEnd is the end of log at the failure. The stop is certain once the scan has found no snapshot up to there.
 	failureLogEnd int64
 }
 
-type transactionProgress struct {
-	// ids are those of the transactions whose END was lost, and then that of the END.
-	ids []string
-	// The next change is the one with number in the table at tableIndex, of the transaction at idIndex.
-	idIndex, tableIndex int
-	number              int64
-}
-
 // newTransactionSequencer continues after saved, or with the snapshot of newest if log has not passed that. newest may
 // be nil. The caller continues the sequencer's scan.
 func newTransactionSequencer(
-	tables []*topic, log *partition, saved sourcePositions, newest *manifest,
+	tables []*topic, log *partition, messages *topic, saved sourcePositions, newest *manifest,
 ) *transactionSequencer {
-	s := &transactionSequencer{tables: tables, log: log, positions: saved, scan: logScan{endOffset: log.consumed.offset}}
+	s := &transactionSequencer{tables: tables, log: log, messages: messages, positions: saved}
+	s.scan.endOffset = log.consumed.offset
 	if newest != nil && newest.offset >= log.consumed.offset {
 		s.positions = sourcePositions{SnapshotStartTime: newest.startTime, SnapshotEndTime: newest.endTime}
 		s.snapshot = &snapshotProgress{manifest: *newest, minPosition: saved.Applied, takenCounts: make([]int, len(tables))}
-		s.consistentTime = time.UnixMilli(newest.endTime).Add(maxClockSkew)
+		s.consistentTime = time.UnixMilli(newest.endTime).Add(snapshotMargin)
 		s.scan.endOffset = newest.offset + 1
 	}
 	s.scan.newest.startTime = s.positions.SnapshotStartTime
+	s.isInterrupted = len(s.positions.Unended) > 0
 	return s
 }
 
@@ -93,7 +104,7 @@ func (s *transactionSequencer) getNextStep() step {
 
 // advance returns a step with an error for a stop.
 func (s *transactionSequencer) advance() step {
-	if s.transaction != nil {
+	if s.isReading {
 		return s.advanceTransaction()
 	}
 	if s.snapshot != nil && !s.skipToSnapshot() {
@@ -104,40 +115,35 @@ func (s *transactionSequencer) advance() step {
 		return next
 	}
 	if end != nil && s.positions.Applied == 0 {
-		if err := s.checkFirstEnd(end); err != nil {
-			return step{kind: stopStep, err: err}
+		if s.snapshot == nil {
+			return step{kind: stopStep, err: s.newNotificationError(s.log.describeHead() + " may follow a snapshot that")}
 		}
+		s.locateSnapshot(end)
 	}
 	for tableIndex := range s.tables {
 		if next := s.cleanHeads(tableIndex, end); next.kind != waitStep {
 			return next
 		}
 	}
-	// The changes of a transaction whose END was lost are below a barrier that follows the next END.
+	// What the connector wrote before it last started is below a barrier that follows the next END.
 	if end == nil || s.log.endOffset < end.next.offset || findUnknownHead(s.tables) != nil {
 		return step{kind: waitStep}
 	}
 	if s.snapshot != nil && s.snapshot.findIncompleteTable() >= 0 {
 		return step{kind: waitStep}
 	}
+	if err := s.consumeCatalogs(); err != nil {
+		return step{kind: stopStep, err: err}
+	}
+	if !s.isVerified(end) {
+		return step{kind: waitStep}
+	}
 	s.releaseSnapshot()
-	ids := append(removeID(s.positions.Unended, end.transactionID), end.transactionID)
-	s.transaction = &transactionProgress{ids: ids, number: 1}
+	s.openTransactions(end)
 	return s.advanceTransaction()
 }
 
-// checkFirstEnd takes the first END after a snapshot, or of the topic.
-func (s *transactionSequencer) checkFirstEnd(end *change) error {
-	switch {
-	case s.snapshot != nil:
-		return s.locateSnapshot(end)
-	case !s.hasNotification:
-		return s.newNotificationError(s.log.describeHead() + " may follow a snapshot that")
-	}
-	return nil
-}
-
-// removeID leaves ids unchanged, because a copy of the positions shares them.
+// removeID leaves ids unchanged.
 func removeID(ids []string, removed string) []string {
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return id == removed })
 }
@@ -149,20 +155,35 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 		switch {
 		case head.kind == independentKind:
 			return nil, step{kind: applyStep, change: s.log.pop()}
-		case head.kind == endKind && head.logPosition > s.positions.Applied:
+		case head.kind == endKind && !s.isRepeatedEnd(head):
 			return head, step{kind: waitStep}
 		case head.kind == endKind:
 			s.positions.Unended = removeID(s.positions.Unended, head.transactionID)
 		case head.kind == startKind && head.readTime != s.positions.SnapshotStartTime:
 			return nil, step{kind: waitStep}
+		case head.kind == resumeKind && head.readTime != s.runStartTime:
+			s.runStartTime = head.readTime
+			s.isInterrupted = len(s.positions.Unended) > 0
+			s.renumberedIDs = nil
 		case head.kind != beginKind:
-			s.hasNotification = true
-		case !slices.Contains(s.positions.Unended, head.transactionID):
-			s.positions.Unended = append(s.positions.Unended, head.transactionID)
+		case slices.Contains(s.positions.Unended, head.transactionID):
+			s.isInterrupted = true
+			s.renumberedIDs = append(s.renumberedIDs, head.transactionID)
+		default:
+			s.positions.Unended = append(slices.Clip(s.positions.Unended), head.transactionID)
 		}
 		s.log.pop()
 	}
 	return nil, step{kind: waitStep}
+}
+
+// isRepeatedEnd also recognizes the END that a restarted connector writes for the last transaction of its offset, with
+// the position of the next message outside any transaction.
+func (s *transactionSequencer) isRepeatedEnd(end *change) bool {
+	applied := &s.positions
+	lacksID := applied.AppliedID == "" && applied.Applied != applied.Snapshot
+	return end.logPosition <= applied.Applied ||
+		(lacksID || end.transactionID == applied.AppliedID) && !slices.Contains(applied.Unended, end.transactionID)
 }
 
 // cleanHeads consumes the partitions of a table until each head is a change of end's unit or of a later one, or until a
@@ -181,8 +202,12 @@ func (s *transactionSequencer) cleanHead(tableIndex int, p *partition, end *chan
 		switch {
 		case head.kind == independentKind:
 			return step{kind: applyStep, change: p.pop()}
+		case s.snapshot != nil && s.snapshot.isRestored && head.readTime < s.snapshot.startTime:
 		case head.kind == transactionKind:
 			isObsolete, err := s.isObsolete(head, end)
+			if isObsolete {
+				err = s.assembler.checkRepetition(tableIndex, head)
+			}
 			if err != nil {
 				return step{kind: stopStep, err: fmt.Errorf("%s: %w", p.describeHead(), err)}
 			}
@@ -207,20 +232,27 @@ func (s *transactionSequencer) isObsolete(head, end *change) (bool, error) {
 	// follows a snapshot that has not been noticed yet.
 	isFirst := head.previousCommit == 0
 	isRepeated := head.previousCommit < s.positions.Applied
+	isOwn := end != nil && head.transactionID == end.transactionID
+	if isOwn && isFirst && s.positions.Applied != s.positions.Snapshot {
+		return false, s.newLostOffsetsError()
+	}
+	if isOwn {
+		return false, nil
+	}
+	if open := s.assembler.findTransaction(head.transactionID); open != nil {
+		return head.previousCommit < open.minPreviousCommit, nil
+	}
 	switch {
 	case end == nil:
 		return isRepeated && !isFirst && s.positions.Applied != s.positions.Snapshot, nil
-	case head.transactionID == end.transactionID && isFirst && s.positions.Applied != s.positions.Snapshot:
-		return false, fmt.Errorf("the connector has started without offsets and without a snapshot, so the commits after "+
-			"position %d may be lost; set snapshot.mode=initial%s", s.positions.Applied, snapshotRemedy)
-	case head.transactionID == end.transactionID || head.previousCommit >= end.logPosition:
+	case head.previousCommit >= end.logPosition:
 		return false, nil
 	case isFirst && head.commitTime.After(end.commitTime):
 		return false, nil
 	case isRepeated && s.positions.Applied != s.positions.Snapshot:
 		return true, nil
 	case slices.Contains(s.positions.Unended, head.transactionID):
-		return s.transaction != nil && slices.Index(s.transaction.ids, head.transactionID) < s.transaction.idIndex, nil
+		return false, nil
 	case isRepeated:
 		return true, nil
 	}
@@ -228,68 +260,139 @@ func (s *transactionSequencer) isObsolete(head, end *change) (bool, error) {
 		s.log.topic.name, head.transactionID, snapshotRemedy)
 }
 
-func (s *transactionSequencer) advanceTransaction() step {
-	progress := s.transaction
-	end := s.log.getHead()
-	for ; progress.idIndex < len(progress.ids); progress.idIndex++ {
-		isCounted := progress.idIndex == len(progress.ids)-1
-		for ; progress.tableIndex < len(s.tables); progress.tableIndex++ {
-			if !isCounted || progress.number <= end.changeCounts[progress.tableIndex] {
-				next, hasMore := s.takeNextChange(end)
-				if hasMore || isCounted {
-					return next
-				}
-			}
-			progress.number = 1
+func (s *transactionSequencer) newLostOffsetsError() error {
+	return fmt.Errorf("the connector has started without offsets and without a snapshot, so the commits after "+
+		"position %d may be lost; set snapshot.mode=initial%s", s.positions.Applied, snapshotRemedy)
+}
+
+// openTransactions gives the assembler the transaction of end, after the earlier ones whose END was lost.
+func (s *transactionSequencer) openTransactions(end *change) {
+	lostIDs, laterIDs := s.positions.Unended, []string(nil)
+	if index := slices.Index(lostIDs, end.transactionID); index >= 0 {
+		lostIDs, laterIDs = lostIDs[:index], lostIDs[index+1:]
+	}
+	if s.isInterrupted || len(lostIDs) > 0 {
+		s.assembler.ignoreNumberOrder()
+	}
+	for _, id := range lostIDs {
+		lost := &openTransaction{id: id}
+		if s.positions.Applied != s.positions.Snapshot {
+			// It may be the repetition of an applied one.
+			lost.minPreviousCommit = s.positions.Applied
 		}
-		progress.tableIndex = 0
+		s.assembler.addTransaction(lost, len(s.tables))
+	}
+	ended := &openTransaction{id: end.transactionID, changeCounts: end.changeCounts}
+	if slices.Contains(s.renumberedIDs, ended.id) {
+		ended.numberingTime = s.runStartTime
+	}
+	s.assembler.addTransaction(ended, len(s.tables))
+	s.positions.Unended = nil
+	if s.isInterrupted = len(laterIDs) > 0; s.isInterrupted {
+		s.positions.Unended = laterIDs
+	} else {
+		s.renumberedIDs = nil
+	}
+	s.isReading = true
+}
+
+func (s *transactionSequencer) advanceTransaction() step {
+	end := s.log.getHead()
+	for a := &s.assembler; a.tableIndex < len(s.tables); a.tableIndex++ {
+		if next := s.takeNextChange(end); next.kind != waitStep || !a.hasReadTable(s.tables[a.tableIndex]) {
+			return next
+		}
+	}
+	isComplete, err := s.assembler.finishTransaction()
+	if err != nil {
+		return step{kind: stopStep, err: err}
 	}
 	s.positions.Applied = end.logPosition
+	s.positions.AppliedID = end.transactionID
 	s.log.pop()
-	s.transaction = nil
-	s.positions.Unended = nil
-	if end.commitTime.Before(s.consistentTime) {
+	s.isReading = false
+	if !isComplete || end.commitTime.Before(s.consistentTime) {
 		return step{kind: applyStep, change: end}
 	}
 	s.consistentTime = time.Time{}
-	s.lastEnd = end
+	s.setLastEnd(end)
 	return step{kind: commitStep}
 }
 
-// takeNextChange returns the step for the next change of the current transaction and table. hasMore is false if the
-// table has no such change below the barrier.
-func (s *transactionSequencer) takeNextChange(end *change) (next step, hasMore bool) {
-	progress := s.transaction
-	table := s.tables[progress.tableIndex]
-	for isRepeated := true; isRepeated; {
-		if next := s.cleanHeads(progress.tableIndex, end); next.kind != waitStep {
-			return next, true
+// takeNextChange returns the step for a change of the assembler's table, or a waitStep if no head is one.
+func (s *transactionSequencer) takeNextChange(end *change) step {
+	tableIndex := s.assembler.tableIndex
+	for hasDropped := true; hasDropped; {
+		if next := s.cleanHeads(tableIndex, end); next.kind != waitStep {
+			return next
 		}
-		isRepeated = false
-		for _, p := range table.partitions {
+		hasDropped = false
+		for _, p := range s.tables[tableIndex].partitions {
 			head := p.getHead()
-			if head == nil || head.transactionID != progress.ids[progress.idIndex] || head.number > progress.number {
+			if head == nil || !s.assembler.canTake(head) {
 				continue
 			}
-			if p.pop(); head.number == progress.number {
-				progress.number++
-				return step{kind: applyStep, change: head}, true
+			isNew, err := s.assembler.takeChange(head)
+			if isNew && s.assembler.versions == nil {
+				err = s.checkColumns(p.topic, head)
 			}
-			isRepeated = true
+			if err != nil {
+				return step{kind: stopStep, err: fmt.Errorf("%s: %w", p.describeHead(), err)}
+			}
+			if head.needsFullIdentity && s.positions.Catalog.hasFullIdentity(p.topic.name, head.logPosition) {
+				head.err = nil
+			}
+			if p.pop(); isNew {
+				return step{kind: applyStep, change: head}
+			}
+			hasDropped = true
 		}
 	}
-	return step{kind: waitStep}, slices.ContainsFunc(table.partitions, (*partition).isHeadUnknown)
+	return step{kind: waitStep}
+}
+
+// checkColumns returns an error if a row lacks a column that the previous row of t had. No record then gives its value,
+// or removes it from the other items.
+func (s *transactionSequencer) checkColumns(t *topic, row *change) error {
+	previous := s.positions.ColumnsByTopic[t.name]
+	if row.columns == nil || slices.Equal(previous, row.columns) {
+		return nil
+	}
+	for _, name := range previous {
+		if row.kind != snapshotKind && !slices.Contains(row.columns, name) {
+			return fmt.Errorf("the row lacks column %q, which earlier rows had; %s; list the mapping's columns if it is "+
+				"generated%s", name, missingColumnCause, snapshotRemedy)
+		}
+	}
+	columnsByTopic := map[string][]string{}
+	maps.Copy(columnsByTopic, s.positions.ColumnsByTopic)
+	columnsByTopic[t.name] = row.columns
+	s.positions.ColumnsByTopic = columnsByTopic
+	return nil
+}
+
+// maxClockLead is how far the database's clock may be ahead of this process's. Only the part of a lead that exceeds the
+// connector's delay shows in the records.
+const maxClockLead = time.Second
+
+func (s *transactionSequencer) setLastEnd(end *change) {
+	if isSetBack := s.lastEnd != nil && s.lastEnd.commitTime.Sub(end.commitTime) > maxClockLead; isSetBack {
+		s.clockLead = 0
+	}
+	s.clockLead = max(s.clockLead, end.clockLead)
+	s.lastEnd = end
 }
 
 func (s *transactionSequencer) isProven(b *barrier) bool {
-	if s.lastEnd == nil {
+	if s.lastEnd == nil || s.clockLead > maxClockLead {
 		return false
 	}
 	logEnd := b.topics[len(s.tables)].endOffsets[0]
-	return s.lastEnd.next.offset > logEnd && s.lastEnd.commitTime.After(b.time)
+	return s.lastEnd.next.offset > logEnd && s.lastEnd.commitTime.Add(-s.clockLead).After(b.time)
 }
 
 func (s *transactionSequencer) describeWait() string {
+	end := s.log.getHead()
 	switch unknown := findUnknownHead(s.tables); {
 	case s.scan.newest.rowCounts != nil && !s.scan.isComplete():
 		return fmt.Sprintf("waiting until the connector's new snapshot has read the table of topic %s; it must have every "+
@@ -307,10 +410,15 @@ func (s *transactionSequencer) describeWait() string {
 			s.snapshot.rowCounts[index])
 	case unknown != nil:
 		return describeBacklog(unknown)
-	case s.transaction != nil:
-		return fmt.Sprintf("waiting for change %d of transaction %s in topic %s, which no transform may filter",
-			s.transaction.number, s.transaction.ids[s.transaction.idIndex], s.tables[s.transaction.tableIndex].name)
+	case len(s.assembler.incomplete) > 0:
+		return s.assembler.describeWait(s.tables)
+	case s.clockLead > maxClockLead:
+		return fmt.Sprintf("the database's clock is at least %v ahead of capture's, so the lag is unknown; synchronize the "+
+			"clocks, and restart capture", s.clockLead.Round(time.Millisecond))
+	case end != nil && end.unmappedTable != "" && s.positions.Catalog.Position == 0:
+		return fmt.Sprintf("transaction %s has changed table %s, which may be a partition or a replacement of a mapped "+
+			"table; %s", end.transactionID, end.unmappedTable, s.describeHeartbeatSetting())
 	}
-	return fmt.Sprintf("waiting for a current transaction in topic %s; the connector must run, with "+
-		"heartbeat.action.query, and the database's clock must not be behind", s.log.topic.name)
+	return fmt.Sprintf("waiting for a current transaction in topic %s; the connector must run, and the database's clock "+
+		"must not be behind; %s", s.log.topic.name, s.describeHeartbeatSetting())
 }

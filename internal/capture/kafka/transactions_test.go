@@ -53,6 +53,9 @@ type connectorModel struct {
 	previousCommit uint64
 	// sequence has the records since the connector's saved offset.
 	sequence []outgoing
+	// runTime is when the connector last started, and changePosition the position of the last change.
+	runTime        int64
+	changePosition uint64
 	// snapshotRecordCount is the number of records of the last snapshot.
 	snapshotRecordCount int
 	// partitions has what the brokers have, and delayed what the producer has yet to write to them.
@@ -86,6 +89,8 @@ func (m *connectorModel) commit(changeCount int, hasEnd bool) {
 	begin := change{kind: beginKind, transactionID: id, logPosition: m.position - 1}
 	m.sequence = append(m.sequence, outgoing{queueIndex: logQueue, change: begin})
 	commitTime := m.getTime()
+	// Transactions overlap, so the positions of their changes are not in the order of the commits.
+	m.changePosition = m.random.Uint64N(m.position)
 	counts := make([]int64, tableCount)
 	for index := range changeCount {
 		tableIndex := m.random.IntN(tableCount)
@@ -93,9 +98,10 @@ func (m *connectorModel) commit(changeCount int, hasEnd bool) {
 		value := []string{"", fmt.Sprint(id, ".", index)}[m.random.IntN(2)]
 		events := newEvents(fmt.Sprint(tableIndex, "-", m.random.IntN(rowCount)), value)
 		state.applyEvents(events)
+		m.changePosition++
 		m.sequence = append(m.sequence, outgoing{queueIndex: m.pickQueue(tableIndex), change: change{
 			kind: transactionKind, transactionID: id, previousCommit: m.previousCommit, number: counts[tableIndex],
-			logPosition: m.position - 1, commitTime: commitTime, events: events,
+			logPosition: m.changePosition, commitTime: commitTime, events: events, readTime: m.runTime,
 		}})
 	}
 	if hasEnd {
@@ -106,7 +112,7 @@ func (m *connectorModel) commit(changeCount int, hasEnd bool) {
 	m.previousCommit = m.position
 }
 
-// getTime returns the time of the current position. Two commits are further apart than maxClockSkew.
+// getTime returns the time of the current position. Two commits are further apart than snapshotMargin.
 func (m *connectorModel) getTime() time.Time { return time.Unix(2*int64(m.position), 0) }
 
 // takeSnapshot is the start of a connector without offsets. A table can be empty. Transactions commit between the reads
@@ -142,6 +148,36 @@ func (m *connectorModel) takeSnapshot() {
 	}
 	m.snapshotRecordCount = len(records)
 	m.sequence = append(records, m.sequence...)
+}
+
+// resume starts the connector at the offset before m.sequence.
+func (m *connectorModel) resume() {
+	m.runTime++
+	m.sequence = slices.DeleteFunc(m.sequence, func(record outgoing) bool { return record.change.kind == resumeKind })
+	for index := range m.sequence {
+		m.sequence[index].change.readTime = m.runTime
+	}
+	m.sequence = slices.Insert(m.sequence, 0, outgoing{queueIndex: logQueue, change: change{kind: resumeKind, readTime: m.runTime}})
+}
+
+// renumber interrupts a new transaction. The connector then repeats its BEGIN, and numbers and counts only the changes
+// after its saved offset.
+func (m *connectorModel) renumber() {
+	beginIndex := len(m.sequence)
+	m.commit(2+m.random.IntN(10), true)
+	records, endIndex := m.sequence, len(m.sequence)-1
+	savedCount := beginIndex + 1 + m.random.IntN(endIndex-beginIndex)
+	m.sequence = records[:endIndex]
+	m.write(savedCount)
+	m.sequence = append([]outgoing{records[beginIndex]}, records[savedCount:]...)
+	counts := make([]int64, tableCount)
+	for index := range m.sequence[1 : len(m.sequence)-1] {
+		record := &m.sequence[index+1]
+		counts[record.queueIndex/partitionCount]++
+		record.change.number = counts[record.queueIndex/partitionCount]
+	}
+	m.sequence[len(m.sequence)-1].change.changeCounts = counts
+	m.resume()
 }
 
 // send gives each partition a prefix of its records in m.sequence, which has at least those before minCount. They
@@ -205,7 +241,7 @@ func (c *consumerModel) restart(newestSnapshot *manifest) {
 		t.addPartition(position{offset: offset})
 		c.partitions = append(c.partitions, t.partitions[index%partitionCount])
 	}
-	c.sequencer = newTransactionSequencer(topics[:tableCount], c.partitions[logQueue], c.positions, newestSnapshot)
+	c.sequencer = newTransactionSequencer(topics[:tableCount], c.partitions[logQueue], &topic{}, c.positions, newestSnapshot)
 	c.unit = maps.Clone(c.state)
 	if c.sequencer.snapshot != nil {
 		clear(c.unit)
@@ -240,6 +276,7 @@ func (c *consumerModel) advance(canCrash bool) {
 		}
 	case len(unread) > 0:
 		for _, record := range unread[:1+random.IntN(min(len(unread), 4))] {
+			record.change.events = slices.Clone(record.change.events)
 			p.push([]change{record.change})
 		}
 	}
@@ -271,11 +308,20 @@ func TestEachUnitIsOneCommitThroughRepetitionsLostEndsAndSnapshots(t *testing.T)
 			random := rand.New(rand.NewPCG(seed, 0))
 			source := &connectorModel{random: random, states: map[uint64]tableState{0: {}}}
 			consumer := &consumerModel{t: t, source: source, state: tableState{}}
-			consumer.restart(nil)
 			if seed%2 != 0 {
-				source.sequence = []outgoing{newNotification(notification{})}
-				source.write(1)
-				source.sequence = nil
+				// The stream has applied an empty snapshot.
+				source.position = 2
+				source.states[2] = tableState{}
+				consumer.positions = sourcePositions{Applied: 1, Snapshot: 1}
+			}
+			consumer.restart(nil)
+			flushSlowly := func() {
+				for _, queueIndex := range random.Perm(logQueue + 1) {
+					source.flush(queueIndex)
+					for range random.IntN(60) {
+						consumer.advance(true)
+					}
+				}
 			}
 			for round := range 12 {
 				if round == 0 && seed%2 == 0 || random.IntN(8) == 0 {
@@ -290,12 +336,14 @@ func TestEachUnitIsOneCommitThroughRepetitionsLostEndsAndSnapshots(t *testing.T)
 					source.commit(0, true)
 					source.send(len(source.sequence))
 					source.sequence = nil
-					for _, queueIndex := range random.Perm(logQueue + 1) {
-						source.flush(queueIndex)
-						for range random.IntN(60) {
-							consumer.advance(true)
-						}
-					}
+					flushSlowly()
+				}
+				if random.IntN(5) == 0 {
+					source.renumber()
+					source.commit(random.IntN(6), true)
+					source.send(len(source.sequence))
+					source.sequence = nil
+					flushSlowly()
 				}
 				for range 1 + random.IntN(4) {
 					source.commit(random.IntN(6), true)
@@ -307,6 +355,7 @@ func TestEachUnitIsOneCommitThroughRepetitionsLostEndsAndSnapshots(t *testing.T)
 				}
 				source.write(savedCount)
 				source.sequence = source.sequence[savedCount:]
+				source.resume()
 				for range random.IntN(60) {
 					consumer.advance(true)
 				}
@@ -337,4 +386,19 @@ func TestEndProvesOnlyMarkersFromBeforeItsRecordAndItsCommit(t *testing.T) {
 	require.True(t, isProven(5, markerTime.Add(time.Millisecond)))
 	require.False(t, isProven(5, markerTime.Add(-time.Minute)), "the connector is behind")
 	require.False(t, isProven(4, markerTime.Add(time.Hour)), "the connector has stopped, and the source's clock is ahead")
+}
+
+func TestCommitFromTheFutureProvesNoMarker(t *testing.T) {
+	markerTime := time.Unix(1000, 0)
+	marked := &barrier{time: markerTime, topics: []listedTopic{{endOffsets: []int64{0}}}}
+	s := &transactionSequencer{}
+	isProvenAfter := func(commitDelay, clockLead time.Duration) bool {
+		s.setLastEnd(&change{next: position{offset: 1}, commitTime: markerTime.Add(commitDelay), clockLead: clockLead})
+		return s.isProven(marked)
+	}
+	require.False(t, isProvenAfter(200*time.Millisecond, 500*time.Millisecond))
+	require.True(t, isProvenAfter(600*time.Millisecond, 0))
+	require.False(t, isProvenAfter(time.Minute, 30*time.Second))
+	require.False(t, isProvenAfter(time.Minute, 0), "the connector has fallen further behind")
+	require.True(t, isProvenAfter(time.Second, 0), "the database's clock was set back")
 }

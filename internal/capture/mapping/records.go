@@ -13,7 +13,8 @@ import (
 
 // BindRecords is Bind for a source without a catalog, such as a topic or a file, whose records each have their own
 // fields and types. columns has those that were seen so far, and becomes the binding's. The binding differs in this:
-//   - A feature that is in clusterSchema keeps its type. Any other is left out while its column is Untyped.
+//   - A feature that is in clusterSchema keeps its type. Any other is left out while its column is Untyped, and so
+//     is a dropped one of "columns: all".
 //   - SetKind gives a column the kind of the current row's value.
 //   - AppendEvents also puts the items that an update leaves unchanged, which removes their marks. Its digest is 0.
 func BindRecords(
@@ -35,7 +36,7 @@ func (b *Binding) resolveFeatureType(item *boundItem, bound *field) bool {
 	group := b.recordSchema.GetGroup(item.name)
 	if index := findFeatureColumn(group, bound.name); index >= 0 {
 		bound.featureType = group.Columns[index].Type
-		return true
+		return !item.selection.isAll || group.Columns[index].EndGeneration == 0
 	}
 	return column.Type.Kind != Untyped
 }

@@ -34,6 +34,21 @@ func (f *File) GetTransactionTopic() string {
 	return cmp.Or(f.Debezium.TransactionTopic, f.Debezium.TopicPrefix+".transaction")
 }
 
+// GetMessageTopic returns the topic to which Debezium writes PostgreSQL's logical messages.
+func (f *File) GetMessageTopic() string { return f.Debezium.TopicPrefix + ".message" }
+
+// IsInEachID reports whether the column with name is part of what identifies each item of t.
+func (t *Table) IsInEachID(name string) bool {
+	return !slices.ContainsFunc(t.items, func(item itemMapping) bool {
+		ids := item.templates
+		if item.kind == uniqueKeyKind {
+			// The entity is the key's value.
+			ids = ids[:1]
+		}
+		return !slices.ContainsFunc(ids, func(id template) bool { return slices.Contains(id.columns, name) })
+	})
+}
+
 // GetTopic returns the topic with the records of table.
 func (f *File) GetTopic(table *Table) string {
 	if f.Debezium == nil || table.Topic.Value != "" {

@@ -125,6 +125,13 @@ func (c *Catalog) setColumnsLocked(ctx context.Context, columns [][]mapping.Colu
 	return nil
 }
 
+// GetSchemaVersion returns the version of the cluster's schema that new bindings follow.
+func (c *Catalog) GetSchemaVersion() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.clusterSchema.Version
+}
+
 // bindTables returns new bindings, and the columns that they were made for.
 func (c *Catalog) bindTables() ([]*mapping.Binding, [][]mapping.Column, error) {
 	c.mutex.Lock()

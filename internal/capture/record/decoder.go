@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -15,6 +16,9 @@ const (
 	// maxCachedSchemas bounds the schemas of Kafka Connect that a Decoder keeps.
 	maxCachedSchemas = 64
 )
+
+// ErrNullValue is the InvalidError for a record whose value is null. Kafka Connect reads it as a record without a value.
+var ErrNullValue = NewInvalidError("the record is null, expected an object")
 
 // Object is a decoded JSON object.
 type Object struct {
@@ -32,6 +36,9 @@ type Decoder struct {
 	transcoded []byte
 	fields     []Field
 	wrappers   []wrapper
+
+	trailingText   []byte
+	trailingSchema *Schema
 }
 
 // wrapper is what Kafka Connect's JsonConverter writes before the payload of each record with one schema.
@@ -53,6 +60,9 @@ func (d *Decoder) DecodeObject(ctx context.Context, data []byte) (Object, error)
 		return Object{}, NewInvalidError(`the record is not JSON; if the topic has Avro, set "format: avro"`)
 	}
 	object, err := d.splitObject(d.cutKnownWrapper(data))
+	if errors.Is(err, ErrNullValue) {
+		return object, err
+	}
 	if err == nil && (object.Schema != nil || !isWrapper(object.Fields)) {
 		return object, nil
 	}
@@ -79,6 +89,10 @@ func (d *Decoder) unwrap(data []byte) ([]byte, *Schema, error) {
 	if err != nil || !isWrapper(object.Fields) {
 		return data, nil, err
 	}
+	if isPayloadFirst := string(object.Fields[0].Name) == "payload"; isPayloadFirst {
+		schema, err := d.getTrailingSchema(object.Fields[1].Value)
+		return object.Fields[0].Value, schema, err
+	}
 	payload := object.Fields[1].Value
 	if _, schema := d.cutKnownWrapper(data); schema != nil {
 		return payload, schema, nil
@@ -92,14 +106,31 @@ func (d *Decoder) unwrap(data []byte) ([]byte, *Schema, error) {
 	return payload, schema, err
 }
 
+// getTrailingSchema parses a schema that follows its payload, unless it is the same as the last such one.
+func (d *Decoder) getTrailingSchema(text []byte) (*Schema, error) {
+	if !bytes.Equal(text, d.trailingText) {
+		schema, err := parseConnectSchema(text)
+		if err != nil {
+			return nil, err
+		}
+		d.trailingText = bytes.Clone(text)
+		d.trailingSchema = schema
+	}
+	return d.trailingSchema, nil
+}
+
 // HasAvroHeader reports whether data begins as a record of Confluent's serializers does.
 func HasAvroHeader(data []byte) bool { return len(data) >= avroHeaderBytes && data[0] == 0 }
 
 func isWrapper(fields []Field) bool {
-	if len(fields) != 2 || string(fields[0].Name) != "schema" || string(fields[1].Name) != "payload" {
+	if len(fields) != 2 {
 		return false
 	}
-	return fields[0].Value[0] == '{' || isNull(fields[0].Value)
+	schema, payload := fields[0], fields[1]
+	if string(schema.Name) == "payload" {
+		schema, payload = payload, schema
+	}
+	return string(schema.Name) == "schema" && string(payload.Name) == "payload" && (schema.Value[0] == '{' || isNull(schema.Value))
 }
 
 func (d *Decoder) transcodeAvro(ctx context.Context, data []byte) (value []byte, schema *Schema, err error) {
@@ -115,6 +146,9 @@ func (d *Decoder) transcodeAvro(ctx context.Context, data []byte) (value []byte,
 }
 
 func (d *Decoder) splitObject(text []byte, schema *Schema) (object Object, err error) {
+	if string(bytes.TrimSpace(text)) == "null" {
+		return Object{}, ErrNullValue
+	}
 	d.fields, err = d.splitter.AppendFields(d.fields[:0], text)
 	return Object{Fields: d.fields, Schema: schema}, err
 }

@@ -29,6 +29,8 @@ type Table struct {
 	layout       []fieldLayout
 	layoutSchema *Schema
 	hasSeenRow   bool
+	// fieldNames is the last result of ListFieldNames.
+	fieldNames []string
 }
 
 type fieldLayout struct {
@@ -135,6 +137,25 @@ func (t *Table) reportMissingColumns(object Object) {
 	if len(missing) > 0 {
 		t.mapper.catalog.reporter.OnMissingColumns(t.Binding.Table, missing)
 	}
+}
+
+// ListFieldNames returns the names of the fields of object. Consecutive objects with the same ones share the result.
+func (t *Table) ListFieldNames(object Object) []string {
+	if !slices.EqualFunc(t.fieldNames, object.Fields, func(name string, field Field) bool { return name == string(field.Name) }) {
+		t.fieldNames = make([]string, len(object.Fields))
+		for index, field := range object.Fields {
+			t.fieldNames[index] = string(field.Name)
+		}
+	}
+	return t.fieldNames
+}
+
+// LacksEveryColumn reports whether object has only unmapped fields, although the mapping needs more than a record's key.
+func (t *Table) LacksEveryColumn(object Object) bool {
+	if t.Named.SelectsAll || len(object.Fields) == 0 || len(t.Named.All) == len(t.Binding.Table.KeyColumns) {
+		return false
+	}
+	return !slices.ContainsFunc(t.getLayout(object), func(layout fieldLayout) bool { return layout.columnIndex >= 0 })
 }
 
 // FindColumn returns the index of the column with name, or -1.

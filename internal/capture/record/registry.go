@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/go-json-experiment/json"
 	"github.com/hamba/avro/v2"
 	"github.com/twmb/franz-go/pkg/sr"
 
@@ -15,6 +16,12 @@ import (
 
 // maxReferenceDepth ends a cycle of references between schemas.
 const maxReferenceDepth = 32
+
+// ErrUnknownSchema is no InvalidError, because a replica of the registry can lag behind the producer's.
+var ErrUnknownSchema = errors.New("the schema registry has no schema with the record's id")
+
+// Decoding needs no names. The parser accepts fewer than registries do, and has only this global option.
+func init() { avro.SkipNameValidation = true }
 
 // Registry caches the schemas of a schema registry with Confluent's API. It is safe for concurrent use.
 type Registry struct {
@@ -40,7 +47,7 @@ func (r *Registry) getType(ctx context.Context, id uint32) (*avroType, error) {
 	refusal, isRefusal := errors.AsType[*sr.ResponseError](err)
 	switch {
 	case isRefusal && refusal.StatusCode == http.StatusNotFound && refusal.ErrorCode != 0:
-		return nil, NewInvalidError("the schema registry has no schema with the id %d", id)
+		return nil, fmt.Errorf("%w: schema %d: %w", capture.ErrTransient, id, ErrUnknownSchema)
 	case err != nil:
 		return nil, describeRegistryError(err)
 	case registered.Type != sr.TypeAvro:
@@ -71,7 +78,32 @@ func (r *Registry) parseSchema(
 		}
 	}
 	// A schema that cannot be parsed concerns all its records, so the error is no InvalidError.
-	return avro.ParseWithCache(registered.Schema, "", names)
+	parsed, err := avro.ParseWithCache(registered.Schema, "", names)
+	var definition any
+	if err == nil || json.Unmarshal([]byte(registered.Schema), &definition) != nil {
+		return parsed, err
+	}
+	// The parser refuses defaults that Avro 1.12 and registries accept. Decoding with the writer's schema needs none.
+	removeDefaults(definition)
+	text, err := json.Marshal(definition)
+	if err != nil {
+		return nil, err
+	}
+	return avro.ParseBytesWithCache(text, "", names)
+}
+
+func removeDefaults(definition any) {
+	switch definition := definition.(type) {
+	case map[string]any:
+		delete(definition, "default")
+		for _, member := range definition {
+			removeDefaults(member)
+		}
+	case []any:
+		for _, element := range definition {
+			removeDefaults(element)
+		}
+	}
 }
 
 // describeRegistryError makes the error of an overloaded or unavailable registry transient. err may be nil.

@@ -1,0 +1,228 @@
+package kafka
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/twmb/franz-go/pkg/kgo"
+
+	"github.com/bilmora/genpin/internal/capture/record"
+)
+
+// catalogPrefix is that of the logical messages of the heartbeat.action.query in docs/capture-kafka.md.
+const catalogPrefix = "genpin"
+
+// sourceCatalog is what a heartbeat has read about the database's tables. Debezium writes no record for DDL, so
+// only two catalogs show that it has changed the rows of a table.
+type sourceCatalog struct {
+	publishesViaRoot bool
+	maxID            uint64
+	// members has, for each table of the mapping, that table and then its descendants, or nothing if it does not exist.
+	members [][]relation
+}
+
+// relation is a row of pg_class.
+type relation struct {
+	id, parentID   uint64
+	kind, identity string
+	// hasOtherPrimaryKey is "t" if it has a primary key whose index was not made its replica identity.
+	hasOtherPrimaryKey string
+	// fileID changes when the rows are rewritten, and columnVersion when a column is altered.
+	fileID, columnVersion uint64
+}
+
+// catalogState is what the consumed catalogs have shown.
+type catalogState struct {
+	// Position is that of the last catalog's message, or 0. PreviousCommit is the commit before its transaction.
+	Position       uint64 `json:"position"`
+	PreviousCommit uint64 `json:"previous_commit"`
+	// VerifiedCommit is the PreviousCommit of the catalog before. That heartbeat had committed before the last one read.
+	VerifiedCommit uint64 `json:"verified_commit"`
+	// MaxID is the highest id of any table. One with a higher id was created later.
+	MaxID        uint64                `json:"max_id"`
+	ShapeByTopic map[string]tableShape `json:"tables"`
+}
+
+// tableShape has sums over a table and its descendants.
+type tableShape struct {
+	IDs            uint64 `json:"ids"`
+	FileIDs        uint64 `json:"file_ids"`
+	ColumnVersions uint64 `json:"column_versions"`
+	// FullIdentityPosition is the position from which all had REPLICA IDENTITY FULL, or 0 if they do not.
+	FullIdentityPosition uint64 `json:"full_identity_position,omitzero"`
+}
+
+// convertMessage converts a record of the topic of logical messages. One that has no catalog keeps independentKind.
+func (c *converter) convertMessage(ctx context.Context, source *kgo.Record, converted *change) error {
+	object, err := c.values.DecodeObject(ctx, source.Value)
+	if err != nil {
+		return err
+	}
+	var message struct {
+		Prefix  string `json:"prefix"`
+		Content string `json:"content"`
+	}
+	isMessage := json.Unmarshal(record.FindField(object.Fields, "message"), &message) == nil
+	if !isMessage || message.Prefix != catalogPrefix {
+		return nil
+	}
+	if err := c.envelope.splitObjects(object, true); err != nil {
+		return err
+	}
+	converted.kind = heartbeatKind
+	converted.logPosition = parseCount(findText(c.envelope.source, "lsn"))
+	converted.previousCommit = parsePreviousCommit(findText(c.envelope.source, "sequence"))
+	converted.readTime = findTime(object.Fields).UnixMilli()
+	// The encoding is the connector's binary.handling.mode.
+	for _, decode := range []func(string) ([]byte, error){
+		hex.DecodeString, base64.StdEncoding.DecodeString, base64.URLEncoding.DecodeString,
+	} {
+		if content, err := decode(message.Content); err == nil && converted.catalog == nil {
+			converted.catalog = c.parseCatalog(content)
+		}
+	}
+	return nil
+}
+
+// parseCatalog returns nil unless content is the result of the documented query.
+func (c *converter) parseCatalog(content []byte) *sourceCatalog {
+	var parsed struct {
+		PublishesViaRoot bool     `json:"via_root"`
+		Tables           []string `json:"tables"`
+	}
+	if json.Unmarshal(content, &parsed) != nil {
+		return nil
+	}
+	catalog := &sourceCatalog{publishesViaRoot: parsed.PublishesViaRoot}
+	relationByName := map[string]relation{}
+	childrenByID := map[uint64][]relation{}
+	for _, line := range parsed.Tables {
+		const fieldCount = 8
+		fields := strings.SplitN(line, " ", fieldCount)
+		var r relation
+		_, err := fmt.Sscan(line, &r.id, &r.parentID, &r.kind, &r.identity, &r.hasOtherPrimaryKey, &r.fileID, &r.columnVersion)
+		if err != nil || len(fields) < fieldCount {
+			return nil
+		}
+		catalog.maxID = max(catalog.maxID, r.id)
+		relationByName[fields[fieldCount-1]] = r
+		childrenByID[r.parentID] = append(childrenByID[r.parentID], r)
+	}
+	for _, table := range c.file.Tables {
+		var members []relation
+		if root, exists := relationByName[table.String()]; exists {
+			members = append(members, root)
+		}
+		for index := 0; index < len(members) && len(members) <= len(parsed.Tables); index++ {
+			members = append(members, childrenByID[members[index].id]...)
+		}
+		catalog.members = append(catalog.members, members)
+	}
+	return catalog
+}
+
+// consumeCatalogs consumes the logical messages until the next END is verified.
+func (s *transactionSequencer) consumeCatalogs() error {
+	for _, p := range s.messages.partitions {
+		for ; p.getHead() != nil && s.positions.Catalog.VerifiedCommit < s.positions.Applied; p.pop() {
+			head, state := p.getHead(), &s.positions.Catalog
+			switch {
+			case head.kind != heartbeatKind || head.logPosition <= state.Position:
+			case state.Position == 0 && head.readTime < s.positions.SnapshotStartTime:
+			case state.Position != 0 && head.previousCommit == 0:
+				return s.newLostOffsetsError()
+			case head.catalog != nil:
+				if err := s.addCatalog(head); err != nil {
+					return fmt.Errorf("%s: %w%s", p.describeHead(), err, snapshotRemedy)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// isVerified reports whether a catalog that was read after end's commit shows no DDL that has changed a mapped row.
+// Without any catalog, only a transaction that names no other table than the mapped ones is taken.
+func (s *transactionSequencer) isVerified(end *change) bool {
+	if state := &s.positions.Catalog; state.Position != 0 {
+		return state.VerifiedCommit >= s.positions.Applied
+	}
+	return end.unmappedTable == "" && !slices.ContainsFunc(s.messages.partitions, (*partition).isHeadUnknown)
+}
+
+func (s *transactionSequencer) addCatalog(heartbeat *change) error {
+	previous, catalog := s.positions.Catalog, heartbeat.catalog
+	next := catalogState{
+		Position: heartbeat.logPosition, PreviousCommit: heartbeat.previousCommit, VerifiedCommit: previous.PreviousCommit,
+		MaxID: max(previous.MaxID, catalog.maxID), ShapeByTopic: map[string]tableShape{},
+	}
+	for index, t := range s.tables {
+		members := catalog.members[index]
+		saved, isSaved := previous.ShapeByTopic[t.name]
+		// A partition that was created since is taken to have been empty.
+		older := computeShape(members, previous.MaxID)
+		var cause string
+		switch {
+		case len(members) == 0:
+			cause = "does not exist, or is not logged; correct the mapping or the table"
+		case members[0].kind != partitionedKind && len(members) > 1:
+			cause = "has inheriting tables, whose changes go to other topics; map tables without any"
+		case members[0].kind == partitionedKind && !catalog.publishesViaRoot:
+			cause = "is partitioned, and its changes go to the topics of its partitions; give the connector " +
+				"publish.via.partition.root=true, and its publication publish_via_partition_root"
+		case slices.ContainsFunc(members, func(r relation) bool { return r.identity == "i" && r.hasOtherPrimaryKey == "t" }):
+			cause = "has REPLICA IDENTITY USING INDEX, so its deletes lack the primary key; give it DEFAULT or FULL"
+		case isSaved && older.IDs != saved.IDs:
+			cause = "was replaced, or has gained or lost a partition with its rows; finish that change"
+		case isSaved && older.FileIDs != saved.FileIDs && older.ColumnVersions != saved.ColumnVersions:
+			cause = "was rewritten by an ALTER TABLE, which may have changed its values; finish that change"
+		}
+		if cause != "" {
+			return fmt.Errorf("the table of topic %s %s", t.name, cause)
+		}
+		shape := computeShape(members, next.MaxID)
+		switch {
+		case slices.ContainsFunc(members, func(r relation) bool { return r.identity != "f" }):
+		case !isSaved:
+			shape.FullIdentityPosition = 1
+		case saved.FullIdentityPosition == 0:
+			shape.FullIdentityPosition = heartbeat.logPosition
+		default:
+			shape.FullIdentityPosition = saved.FullIdentityPosition
+		}
+		next.ShapeByTopic[t.name] = shape
+	}
+	s.positions.Catalog = next
+	return nil
+}
+
+// partitionedKind is the relkind of a partitioned table.
+const partitionedKind = "p"
+
+// computeShape leaves out the members above maxID.
+func computeShape(members []relation, maxID uint64) (shape tableShape) {
+	for _, member := range members {
+		if member.id <= maxID {
+			shape.IDs += member.id
+			shape.FileIDs += member.fileID
+			shape.ColumnVersions += member.columnVersion
+		}
+	}
+	return shape
+}
+
+// hasFullIdentity reports whether a change at logPosition is known to have the whole previous row.
+func (c *catalogState) hasFullIdentity(topicName string, logPosition uint64) bool {
+	start := c.ShapeByTopic[topicName].FullIdentityPosition
+	return start != 0 && start <= logPosition
+}
+
+func (s *transactionSequencer) describeHeartbeatSetting() string {
+	return "the connector needs the heartbeat.action.query of docs/capture-kafka.md, and capture must be allowed to read topic " +
+		s.messages.name
+}

@@ -1,0 +1,86 @@
+package kafka
+
+import (
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"github.com/twmb/franz-go/pkg/kgo"
+)
+
+// catalogFixture is a sequencer for the table public.d, which has applied the commit at position 100.
+type catalogFixture struct {
+	*transactionSequencer
+	t            *testing.T
+	converter    *converter
+	messageCount int64
+}
+
+func newCatalogFixture(t *testing.T) *catalogFixture {
+	messages := &topic{}
+	messages.addPartition(position{})
+	return &catalogFixture{
+		transactionSequencer: &transactionSequencer{
+			tables: []*topic{{name: "d"}}, messages: messages, positions: sourcePositions{Applied: 100},
+		},
+		t: t, converter: newTestConverter(t, `{debezium: {topic_prefix: p}, tables: [{table: d, nodes: [{type: d, id: "d-{id}"}]}]}`),
+	}
+}
+
+// addHeartbeat takes the lines of a catalog, separated by commas.
+func (f *catalogFixture) addHeartbeat(previousCommit int, publishesViaRoot bool, lines string) error {
+	f.messageCount++
+	content := fmt.Appendf(nil, `{"via_root": %t, "tables": ["%s"]}`, publishesViaRoot, strings.ReplaceAll(lines, ",", `","`))
+	value := fmt.Appendf(nil, `{"source": {"lsn": %d, "sequence": "[\"%d\",\"1\"]"}, "message": {"prefix": "genpin", "content": %q}}`,
+		1000+f.messageCount, previousCommit, base64.StdEncoding.EncodeToString(content))
+	fetched := &chunk{topicIndex: 2, records: []*kgo.Record{{Value: value, Offset: f.messageCount - 1}}}
+	require.NoError(f.t, f.converter.convertChunk(f.t.Context(), fetched))
+	f.messages.partitions[0].push(fetched.changes)
+	return f.consumeCatalogs()
+}
+
+func TestDDLThatChangesRowsStopsCapture(t *testing.T) {
+	const (
+		plain       = "10 0 r d t 10 5 public.d"
+		partitioned = "10 0 p d t 0 5 public.d,11 10 r d t 11 5 public.d1"
+		other       = ",20 0 r d t 20 5 public.other table"
+	)
+	for name, test := range map[string]struct{ before, after, expected string }{
+		"new table":      {plain, plain + other, ""},
+		"new column":     {plain, "10 0 r d t 10 9 public.d", ""},
+		"vacuum":         {plain, "10 0 r d t 30 5 public.d", ""},
+		"new partition":  {partitioned, partitioned + ",12 10 r d t 12 6 public.d2", ""},
+		"index identity": {plain, "10 0 r i t 10 5 public.d", "USING INDEX"},
+		"drop":           {plain + other, other[1:], "does not exist"},
+		"swap":           {plain + other, "20 0 r d t 20 5 public.d", "was replaced"},
+		"rewrite":        {plain, "10 0 r d t 30 9 public.d", "was rewritten"},
+		"inheritance":    {plain, plain + ",11 10 r d t 11 5 public.d1", "inheriting"},
+		"detach":         {partitioned, "10 0 p d t 0 5 public.d,11 0 r d t 11 5 public.d1", "lost a partition"},
+		"attach":         {partitioned + other, partitioned + ",20 10 r d t 20 5 public.d2", "gained or lost"},
+	} {
+		f := newCatalogFixture(t)
+		require.NoError(t, f.addHeartbeat(90, true, test.before), name)
+		if err := f.addHeartbeat(95, true, test.after); test.expected == "" {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorContains(t, err, test.expected, name)
+		}
+	}
+	require.ErrorContains(t, newCatalogFixture(t).addHeartbeat(90, false, partitioned), "publish.via.partition.root=true")
+}
+
+func TestCommitIsVerifiedByTheSecondHeartbeatAfterIt(t *testing.T) {
+	f := newCatalogFixture(t)
+	for index, previousCommit := range []int{80, 90, 110, 120} {
+		require.NoError(t, f.addHeartbeat(previousCommit, true, "10 0 r d t 10 5 public.d"))
+		require.Equal(t, index == 3, f.isVerified(&change{logPosition: 110}), previousCommit)
+	}
+}
+
+func TestHeartbeatWithoutAPreviousCommitShowsLostOffsets(t *testing.T) {
+	f := newCatalogFixture(t)
+	require.NoError(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 public.d"))
+	require.ErrorContains(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 public.d"), "without offsets and without a snapshot")
+}
