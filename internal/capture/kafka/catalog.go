@@ -34,6 +34,8 @@ type relation struct {
 	hasOtherPrimaryKey string
 	// fileID changes when the rows are rewritten, and columnVersion when a column is altered.
 	fileID, columnVersion uint64
+	// lastDefaultColumn is the number of the last column that was added with a default since the last rewrite, or 0.
+	lastDefaultColumn uint64
 }
 
 // catalogState is what the consumed catalogs have shown.
@@ -53,6 +55,7 @@ type tableShape struct {
 	IDs            uint64 `json:"ids"`
 	FileIDs        uint64 `json:"file_ids"`
 	ColumnVersions uint64 `json:"column_versions"`
+	DefaultColumns uint64 `json:"default_columns,omitzero"`
 	// FullIdentityPosition is the position from which all had REPLICA IDENTITY FULL, or 0 if they do not.
 	FullIdentityPosition uint64 `json:"full_identity_position,omitzero"`
 }
@@ -68,7 +71,7 @@ func (c *converter) convertMessage(ctx context.Context, source *kgo.Record, conv
 		Content string `json:"content"`
 	}
 	isMessage := json.Unmarshal(record.FindField(object.Fields, "message"), &message) == nil
-	if !isMessage || message.Prefix != catalogPrefix {
+	if !isMessage || message.Prefix != catalogPrefix && message.Prefix != catalogPrefix+"."+c.file.Debezium.TopicPrefix {
 		return nil
 	}
 	if err := c.envelope.splitObjects(object, true); err != nil {
@@ -102,10 +105,11 @@ func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 	relationByName := map[string]relation{}
 	childrenByID := map[uint64][]relation{}
 	for _, line := range parsed.Tables {
-		const fieldCount = 8
+		const fieldCount = 9
 		fields := strings.SplitN(line, " ", fieldCount)
 		var r relation
-		_, err := fmt.Sscan(line, &r.id, &r.parentID, &r.kind, &r.identity, &r.hasOtherPrimaryKey, &r.fileID, &r.columnVersion)
+		_, err := fmt.Sscan(line, &r.id, &r.parentID, &r.kind, &r.identity, &r.hasOtherPrimaryKey, &r.fileID, &r.columnVersion,
+			&r.lastDefaultColumn)
 		if err != nil || len(fields) < fieldCount {
 			return nil
 		}
@@ -113,13 +117,17 @@ func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 		relationByName[fields[fieldCount-1]] = r
 		childrenByID[r.parentID] = append(childrenByID[r.parentID], r)
 	}
-	for _, table := range c.file.Tables {
+	for tableIndex, table := range c.file.Tables {
 		var members []relation
 		if root, exists := relationByName[table.String()]; exists {
 			members = append(members, root)
 		}
 		for index := 0; index < len(members) && len(members) <= len(parsed.Tables); index++ {
 			members = append(members, childrenByID[members[index].id]...)
+			if !c.mapper.Tables[tableIndex].Named.SelectsAll {
+				// A named column that a row lacks has marked its items.
+				members[index].lastDefaultColumn = 0
+			}
 		}
 		catalog.members = append(catalog.members, members)
 	}
@@ -181,6 +189,8 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 			cause = "was replaced, or has gained or lost a partition with its rows; finish that change"
 		case isSaved && older.FileIDs != saved.FileIDs && older.ColumnVersions != saved.ColumnVersions:
 			cause = "was rewritten by an ALTER TABLE, which may have changed its values; finish that change"
+		case isSaved && older.DefaultColumns > saved.DefaultColumns:
+			cause = "has a new column with a default, which no record gives its rows; finish that change"
 		}
 		if cause != "" {
 			return fmt.Errorf("the table of topic %s %s", t.name, cause)
@@ -211,6 +221,7 @@ func computeShape(members []relation, maxID uint64) (shape tableShape) {
 			shape.IDs += member.id
 			shape.FileIDs += member.fileID
 			shape.ColumnVersions += member.columnVersion
+			shape.DefaultColumns += member.lastDefaultColumn
 		}
 	}
 	return shape

@@ -25,7 +25,7 @@ func newCatalogFixture(t *testing.T) *catalogFixture {
 		transactionSequencer: &transactionSequencer{
 			tables: []*topic{{name: "d"}}, messages: messages, positions: sourcePositions{Applied: 100},
 		},
-		t: t, converter: newTestConverter(t, `{debezium: {topic_prefix: p}, tables: [{table: d, nodes: [{type: d, id: "d-{id}"}]}]}`),
+		t: t, converter: newTestConverter(t, `{debezium: {topic_prefix: p}, tables: [{table: d, nodes: [{type: d, id: "d-{id}", properties: all}]}]}`),
 	}
 }
 
@@ -43,22 +43,23 @@ func (f *catalogFixture) addHeartbeat(previousCommit int, publishesViaRoot bool,
 
 func TestDDLThatChangesRowsStopsCapture(t *testing.T) {
 	const (
-		plain       = "10 0 r d t 10 5 public.d"
-		partitioned = "10 0 p d t 0 5 public.d,11 10 r d t 11 5 public.d1"
-		other       = ",20 0 r d t 20 5 public.other table"
+		plain       = "10 0 r d t 10 5 0 public.d"
+		partitioned = "10 0 p d t 0 5 0 public.d,11 10 r d t 11 5 0 public.d1"
+		other       = ",20 0 r d t 20 5 0 public.other table"
 	)
 	for name, test := range map[string]struct{ before, after, expected string }{
 		"new table":      {plain, plain + other, ""},
-		"new column":     {plain, "10 0 r d t 10 9 public.d", ""},
-		"vacuum":         {plain, "10 0 r d t 30 5 public.d", ""},
-		"new partition":  {partitioned, partitioned + ",12 10 r d t 12 6 public.d2", ""},
-		"index identity": {plain, "10 0 r i t 10 5 public.d", "USING INDEX"},
+		"new column":     {plain, "10 0 r d t 10 9 0 public.d", ""},
+		"new default":    {plain, "10 0 r d t 10 9 3 public.d", "with a default"},
+		"vacuum":         {plain, "10 0 r d t 30 5 0 public.d", ""},
+		"new partition":  {partitioned, partitioned + ",12 10 r d t 12 6 0 public.d2", ""},
+		"index identity": {plain, "10 0 r i t 10 5 0 public.d", "USING INDEX"},
 		"drop":           {plain + other, other[1:], "does not exist"},
-		"swap":           {plain + other, "20 0 r d t 20 5 public.d", "was replaced"},
-		"rewrite":        {plain, "10 0 r d t 30 9 public.d", "was rewritten"},
-		"inheritance":    {plain, plain + ",11 10 r d t 11 5 public.d1", "inheriting"},
-		"detach":         {partitioned, "10 0 p d t 0 5 public.d,11 0 r d t 11 5 public.d1", "lost a partition"},
-		"attach":         {partitioned + other, partitioned + ",20 10 r d t 20 5 public.d2", "gained or lost"},
+		"swap":           {plain + other, "20 0 r d t 20 5 0 public.d", "was replaced"},
+		"rewrite":        {plain, "10 0 r d t 30 9 0 public.d", "was rewritten"},
+		"inheritance":    {plain, plain + ",11 10 r d t 11 5 0 public.d1", "inheriting"},
+		"detach":         {partitioned, "10 0 p d t 0 5 0 public.d,11 0 r d t 11 5 0 public.d1", "lost a partition"},
+		"attach":         {partitioned + other, partitioned + ",20 10 r d t 20 5 0 public.d2", "gained or lost"},
 	} {
 		f := newCatalogFixture(t)
 		require.NoError(t, f.addHeartbeat(90, true, test.before), name)
@@ -74,13 +75,13 @@ func TestDDLThatChangesRowsStopsCapture(t *testing.T) {
 func TestCommitIsVerifiedByTheSecondHeartbeatAfterIt(t *testing.T) {
 	f := newCatalogFixture(t)
 	for index, previousCommit := range []int{80, 90, 110, 120} {
-		require.NoError(t, f.addHeartbeat(previousCommit, true, "10 0 r d t 10 5 public.d"))
+		require.NoError(t, f.addHeartbeat(previousCommit, true, "10 0 r d t 10 5 0 public.d"))
 		require.Equal(t, index == 3, f.isVerified(&change{logPosition: 110}), previousCommit)
 	}
 }
 
 func TestHeartbeatWithoutAPreviousCommitShowsLostOffsets(t *testing.T) {
 	f := newCatalogFixture(t)
-	require.NoError(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 public.d"))
-	require.ErrorContains(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 public.d"), "without offsets and without a snapshot")
+	require.NoError(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 0 public.d"))
+	require.ErrorContains(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 0 public.d"), "without offsets and without a snapshot")
 }

@@ -306,3 +306,11 @@ func TestIDThatCanPassBetweenPartitionsIsRefused(t *testing.T) {
 		require.Equal(t, isMovable, checkMovableIDs(&topic{partitions: make([]*partition, 2)}, fetched) != nil, items)
 	}
 }
+
+func TestArrayThatMayBeMultidimensionalMarksItsItem(t *testing.T) {
+	c := newTestConverter(t, independentHeader+`tables: [{table: d, nodes: [{type: d, id: "d-{id}", properties: all}]}]`)
+	for array, expected := range map[string]string{"[null,null]": "multidimensional", "[null,1]": "^PutNode$", "[]": "^PutNode$"} {
+		value := `{"op": "r", "after": {"id": 1, "grid": ` + array + `}, "source": {"connector": "postgresql"}}`
+		require.Regexp(t, expected, describeChange(t, c, `{"id": 1}`, value), array)
+	}
+}

@@ -215,6 +215,7 @@ func (c *converter) convertEnvelope(
 	if err := c.completeRow(table, c.newRow); err != nil {
 		return err
 	}
+	markNullArrays(table, after, c.newRow)
 	if operation != "r" {
 		resolveUnavailableValues(table, before, after, oldRow, c.newRow, mayLackValues(table, source, operation, oldRow))
 	}

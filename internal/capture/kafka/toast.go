@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"crypto/md5"
 	"encoding/base64"
 	"fmt"
@@ -96,6 +97,21 @@ func resolveUnavailableValues(
 			newRow[index] = mapping.Value{State: mapping.Invalid, Text: unavailableCause}
 		case slices.Contains(table.Named.Vectors, name) || after.Schema.GetField(name).LacksPlaceholder():
 			newRow[index] = mapping.Value{State: mapping.Invalid, Text: ambiguousCause}
+		}
+	}
+}
+
+var nullArrayCause = []byte("the array has only NULLs or is multidimensional, which Debezium writes alike")
+
+// markNullArrays makes each value of row Invalid whose field in after is an array of nulls.
+func markNullArrays(table *record.Table, after record.Object, row []mapping.Value) {
+	for _, field := range after.Fields {
+		elements, hasNull := bytes.CutPrefix(field.Value, []byte("[null"))
+		if !hasNull || string(bytes.ReplaceAll(elements, []byte(",null"), nil)) != "]" {
+			continue
+		}
+		if index := table.FindColumn(string(field.Name)); index >= 0 {
+			row[index] = mapping.Value{State: mapping.Invalid, Text: nullArrayCause}
 		}
 	}
 }
