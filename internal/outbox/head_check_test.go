@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
@@ -163,19 +164,28 @@ func TestOldDisksThatLackOnlyAnEpochAreRefused(t *testing.T) {
 	t.Parallel()
 	for set := range 2 {
 		t.Run(fmt.Sprint("set ", set), func(t *testing.T) {
-			nodetest.Simulate(t, func(t *testing.T) {
-				c := startCluster(t, twoSingleNodeSets)
-				name := c.findStreamName(set * c.config.Outbox.PartitionCount / 2)
-				oldDisk := c.disks[set].CrashClone(vfs.CrashCloneCfg{})
-				c.openStream(name)
-				c.simulatePowerLoss(0, 1)
-				c.disks[set] = oldDisk
-				c.startNodesWithoutWaiting()
-				c.startCoordinator()
-				requireRefusal(c, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: name})
-			})
+			nodetest.Simulate(t, func(t *testing.T) { checkDiskWithoutEpochIsRefused(t, set, 0) })
+		})
+		// The sequencer then reads the archive before a coordinator calls it.
+		t.Run(fmt.Sprint("late coordinator of set ", set), func(t *testing.T) {
+			nodetest.Simulate(t, func(t *testing.T) { checkDiskWithoutEpochIsRefused(t, set, 2*time.Second) })
 		})
 	}
+}
+
+func checkDiskWithoutEpochIsRefused(t *testing.T, set int, coordinatorDelay time.Duration) {
+	c := startCluster(t, twoSingleNodeSets)
+	name := c.findStreamName(set * c.config.Outbox.PartitionCount / 2)
+	oldDisk := c.disks[set].CrashClone(vfs.CrashCloneCfg{})
+	c.openStream(name)
+	// The archiver writes the generation of the epoch meanwhile.
+	time.Sleep(coordinatorDelay)
+	c.simulatePowerLoss(0, 1)
+	c.disks[set] = oldDisk
+	c.startNodesWithoutWaiting()
+	time.Sleep(coordinatorDelay)
+	c.startCoordinator()
+	requireRefusal(c, apierror.HistoryMismatch, testClient.OpenStream, &genpinv1.OpenStreamRequest{Stream: name})
 }
 
 // bindRequest returns a function that sends request once.
