@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/coordinatorpb"
 	"github.com/bilmora/genpin/internal/replication"
 	"github.com/bilmora/genpin/internal/wait"
 )
@@ -222,7 +223,7 @@ func (l *leadership) refreshAnnouncement(now time.Duration) {
 		select {
 		case <-l.done: // The end of the leadership disconnects the replicas one by one.
 		default:
-			l.member.lastRoutes.Store(mergeRoutes(l.member.lastRoutes.Load(), next.routes))
+			l.member.lastRoutes.Store(coordinatorpb.MergeRoutes(l.member.lastRoutes.Load(), next.routes))
 		}
 	}
 	next.changed = make(chan struct{})

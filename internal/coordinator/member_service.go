@@ -31,7 +31,7 @@ func (s *memberService) GetLastPublication(context.Context, *coordinatorpb.GetLa
 	update.Publication.LaggingSources = []byte(committed.sources.lagging)
 	update.Publication.WideningGeneration = s.coordinator.getWideningGeneration(committed.published)
 	if l := s.coordinator.leadership.Load(); l != nil {
-		update.Routes = mergeRoutes(update.Routes, l.announcement.Load().routes)
+		update.Routes = coordinatorpb.MergeRoutes(update.Routes, l.announcement.Load().routes)
 	}
 	return update, nil
 }
@@ -50,7 +50,7 @@ func (s *memberService) copyRoutes(ctx context.Context) {
 		}
 		update, err := s.fetchLastPublication(ctx, leadership.Leader)
 		if err == nil {
-			s.lastRoutes.Store(mergeRoutes(s.lastRoutes.Load(), update.Routes))
+			s.lastRoutes.Store(coordinatorpb.MergeRoutes(s.lastRoutes.Load(), update.Routes))
 		}
 	}
 }
@@ -67,24 +67,4 @@ func (s *memberService) fetchLastPublication(ctx context.Context, member string)
 	ctx, cancel := context.WithTimeout(ctx, routeCopyInterval)
 	defer cancel()
 	return coordinatorpb.NewCoordinatorMemberServiceClient(connection).GetLastPublication(ctx, &coordinatorpb.GetLastPublicationRequest{})
-}
-
-// mergeRoutes returns current, and the earlier routes of each shard that has none in it, as after a failover.
-func mergeRoutes(earlier, current *genpinv1.RouteTable) *genpinv1.RouteTable {
-	type shardKey struct {
-		store genpinv1.Store
-		index uint32
-	}
-	merged := &genpinv1.RouteTable{}
-	isRouted := map[shardKey]bool{}
-	for _, route := range current.GetReplicas() {
-		isRouted[shardKey{route.Store, route.Shard}] = true
-		merged.Replicas = append(merged.Replicas, route)
-	}
-	for _, route := range earlier.GetReplicas() {
-		if !isRouted[shardKey{route.Store, route.Shard}] {
-			merged.Replicas = append(merged.Replicas, route)
-		}
-	}
-	return merged
 }

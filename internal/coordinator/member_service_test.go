@@ -99,7 +99,7 @@ func TestMergeRoutesKeepsOnlyShardsWithoutCurrentRoutes(t *testing.T) {
 	silent := &genpinv1.ReplicaRoute{Node: "old", Shard: 1}
 	current := &genpinv1.ReplicaRoute{Node: "new", Shard: 0}
 	earlier := &genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{moved, silent}}
-	merged := mergeRoutes(earlier, &genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{current}})
+	merged := coordinatorpb.MergeRoutes(earlier, &genpinv1.RouteTable{Replicas: []*genpinv1.ReplicaRoute{current}})
 	require.Equal(t, []*genpinv1.ReplicaRoute{current, silent}, merged.Replicas)
 }
 

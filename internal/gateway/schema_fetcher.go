@@ -10,6 +10,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/coordinatorpb"
 	"github.com/bilmora/genpin/internal/gateway/selection"
 	"github.com/bilmora/genpin/internal/node"
 )
@@ -24,10 +25,10 @@ type schemaFetcher struct {
 	routes  atomic.Pointer[genpinv1.RouteTable]
 }
 
-// applyUpdate records the routes of update.
+// applyUpdate records the routes of update. A shard that it does not mention, as after a failover, keeps its routes.
 func (f *schemaFetcher) applyUpdate(update *genpinv1.PublicationUpdate) {
 	if update.Routes != nil {
-		f.routes.Store(update.Routes)
+		f.routes.Store(coordinatorpb.MergeRoutes(f.routes.Load(), update.Routes))
 	}
 }
 
