@@ -38,15 +38,17 @@ producer writes during the load can stay. The load is refused if another table's
 
 An S3 URL has the options and credentials of backup_url. The same rows give the same values in every format:
 
-  Types       Digits with a leading zero or +, or beyond int64, are text. NaN or #N/A among numbers is an error, and for
-              a new feature so is any text. A mapping with on_invalid marks or omits a bad value instead of failing.
-              An id column with an exponent (1e+05), or with floats from 2^53 (2^24 for float32), is an error.
+  Types       A value of JSON Lines or Parquet keeps its type. NaN or #N/A among numbers is an error, and for a new feature
+              so is any text. A mapping with on_invalid marks or omits a bad value instead of failing. A column without a
+              value adds no feature. An existing float32 feature rounds fractions. An id column with an exponent (1e+05),
+              or with floats from 2^53 (2^24 for float32), is an error.
   CSV         It needs a header; a column without a name is ignored. An empty cell is null. The delimiter is a comma,
-              semicolon, tab or |. With semicolons, 0,5 is a number. Lists and vectors are JSON. Times stay as written.
+              semicolon, tab or |. With semicolons, 0,5 is a number. Digits with a leading zero or +, or beyond int64, are
+              text, and one text makes its column strings. Lists and vectors are JSON. Times stay as written.
   JSON Lines  One object on each line. Like CSV, it is UTF-8 or UTF-16, may be compressed with gzip, and has rows of at
               most 64 MiB.
-  Parquet     A struct's field is the column struct.field. Dates and times get PostgreSQL's text form. Maps, bytes and
-              nested lists cannot be mapped.
+  Parquet     A struct's field is the column struct.field. Dates, times and durations get PostgreSQL's text form. Maps,
+              bytes, pandas periods and nested lists cannot be mapped.
   Directory   Names that begin with _ or . are skipped, and month=7/ gives a column. A Delta or Hudi table, and the
               output of an unfinished Spark job, are refused.`,
 		Example: `  genpin load scores.parquet --group churn --id 'customer-{id}' --replace

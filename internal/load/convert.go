@@ -39,6 +39,7 @@ type converter struct {
 	// invalidErrors are those of the current row.
 	invalidErrors []error
 	digestInput   []byte
+	row           tablefile.Row
 }
 
 // convertRows calls visit for each batch, in order, and returns the digest of the load.
@@ -62,7 +63,7 @@ func (l *loader) convertRows(ctx context.Context, visit func(*convertedBatch) er
 		number := uint64(0)
 		return l.table.ReadBatches(ctx, func(rows *tablefile.Batch) error {
 			number++
-			batch := &convertedBatch{number: number, rowCount: len(rows.Rows), done: make(chan struct{})}
+			batch := &convertedBatch{number: number, rowCount: rows.CountRows(), done: make(chan struct{})}
 			c := <-idleConverters
 			tasks.Go(func() error {
 				defer close(batch.done)
@@ -111,16 +112,20 @@ func (l *loader) visitBatches(ctx context.Context, pending <-chan *convertedBatc
 // convertBatch fails at an invalid value, and at a row that gives no item, unless the mapping has an on_invalid.
 func (c *converter) convertBatch(rows *tablefile.Batch, batch *convertedBatch) (err error) {
 	c.digestInput = c.digestInput[:0]
-	batch.events = make([]*genpinv1.Event, 0, len(rows.Rows))
+	batch.events = make([]*genpinv1.Event, 0, rows.CountRows())
 	table := c.binding.Table
-	for index, row := range rows.Rows {
-		for _, value := range row {
-			c.digestInput = binary.AppendUvarint(c.digestInput, uint64(len(value.Text))<<1|uint64(value.State))
+	for index := range rows.CountRows() {
+		if err := rows.ConvertRow(index, &c.row); err != nil {
+			return err
+		}
+		c.binding.SetKinds(c.row.Kinds)
+		for columnIndex, value := range c.row.Values {
+			c.digestInput = binary.AppendUvarint(append(c.digestInput, byte(value.State), byte(c.row.Kinds[columnIndex])), uint64(len(value.Text)))
 			c.digestInput = append(c.digestInput, value.Text...)
 		}
 		eventCount := len(batch.events)
 		c.invalidErrors = c.invalidErrors[:0]
-		if batch.events, _, err = c.binding.AppendEvents(batch.events, nil, row); err != nil {
+		if batch.events, _, err = c.binding.AppendEvents(batch.events, nil, c.row.Values); err != nil {
 			return fmt.Errorf("%s: %w", rows.LocateRow(index), errors.Unwrap(err))
 		}
 		if len(batch.events) == eventCount && len(c.invalidErrors) == 0 {

@@ -167,6 +167,9 @@ func (l *loader) prepare(ctx context.Context, input tablefile.Input) (current *g
 	if l.mapping, err = l.SelectMapping(names); err != nil {
 		return nil, err
 	}
+	if err := l.table.UseAsVectors(ctx, l.mapping.ListNamedColumns().Vectors); err != nil {
+		return nil, err
+	}
 	l.schema = current
 	binding, err := l.bindColumns(nil)
 	if err != nil {

@@ -2,7 +2,6 @@ package tablefile
 
 import (
 	"bufio"
-	"bytes"
 	"context"
 	"encoding/csv"
 	"errors"
@@ -12,10 +11,9 @@ import (
 	"strings"
 	"unicode/utf8"
 	"unsafe"
-)
 
-// delimiterHint begins a first line with which a spreadsheet names the delimiter.
-const delimiterHint = "sep="
+	"golang.org/x/text/transform"
+)
 
 // csvFormat has a header, and an empty cell is NULL. A column without a name, such as the index of pandas, is ignored.
 type csvFormat struct {
@@ -26,22 +24,15 @@ type csvFormat struct {
 	hasSpaces bool
 }
 
-// newCSVFormat takes as the delimiter the one that is most frequent in the header, outside quotes.
-func newCSVFormat(input textFile, firstLine []byte) csvFormat {
-	if hint, hasHint := bytes.CutPrefix(firstLine, []byte(delimiterHint)); hasHint && len(hint) == 1 {
-		return csvFormat{textFile: input, delimiter: rune(hint[0]), hasHint: true}
+// newCell returns NULL for an empty text.
+func (f csvFormat) newCell(text string) cell {
+	switch {
+	case text == "":
+		return cell{}
+	case f.delimiter == ';':
+		return cell{getBytes(text), untypedCommaSyntax}
 	}
-	counts := map[rune]int{}
-	isQuoted := false
-	for _, character := range string(firstLine) {
-		isQuoted = isQuoted != (character == '"')
-		if !isQuoted {
-			counts[character]++
-		}
-	}
-	delimiter := slices.MaxFunc([]rune{',', ';', '\t', '|'}, func(x, y rune) int { return counts[x] - counts[y] })
-	hasSpaces := counts[delimiter] > 0 && bytes.Count(firstLine, []byte{byte(delimiter), ' '}) >= counts[delimiter]
-	return csvFormat{textFile: input, delimiter: delimiter, hasSpaces: hasSpaces && delimiter != '\t'}
+	return cell{getBytes(text), untypedSyntax}
 }
 
 // getBytes returns the bytes of text, which must not be modified.
@@ -52,7 +43,7 @@ func (f csvFormat) readRecords(
 	ctx context.Context, visitHeader func(names []string) error, visit func(lineNumber int64, cells []string) error,
 ) error {
 	return f.readText(ctx, textReadBytes, func(text *bufio.Reader) error {
-		limited := &io.LimitedReader{R: text, N: maxRowBytes}
+		limited := &io.LimitedReader{R: transform.NewReader(text, &returnProtector{}), N: maxRowBytes}
 		records := csv.NewReader(limited)
 		records.Comma = f.delimiter
 		records.TrimLeadingSpace = f.hasSpaces
@@ -80,7 +71,8 @@ func (f csvFormat) readRecords(
 				cellCount = len(cells)
 				err = f.parseHeader(int64(lineNumber), cells, visitHeader)
 			case len(cells) != cellCount:
-				err = fmt.Errorf("%s: the row has %d cells, but the header has %d", f.locateRow(int64(lineNumber)), len(cells), cellCount)
+				err = fmt.Errorf("%s: the row has %d cells, but the header has %d, with the delimiter %q",
+					f.locateRow(int64(lineNumber)), len(cells), cellCount, f.delimiter)
 			default:
 				err = visit(int64(lineNumber), cells)
 			}
@@ -129,9 +121,9 @@ func (f csvFormat) inspect(ctx context.Context, table *Table) (rowCount int64, n
 		return nil
 	}
 	err = f.readRecords(ctx, visitHeader, func(lineNumber int64, cells []string) error {
-		for index, cell := range cells {
-			if cell != "" && columns[index] != nil {
-				columns[index].addUntypedValue(getBytes(cell), f.delimiter == ';', func() string { return f.locateRow(lineNumber) })
+		for index, text := range cells {
+			if text != "" && columns[index] != nil {
+				columns[index].addValue(f.newCell(text), func() string { return f.locateRow(lineNumber) })
 			}
 		}
 		return table.countInspectedRow(ctx, &rowCount)
@@ -139,7 +131,7 @@ func (f csvFormat) inspect(ctx context.Context, table *Table) (rowCount int64, n
 	return rowCount, names, err
 }
 
-func (f csvFormat) readRows(ctx context.Context, names []string, visit func(int64, [][]byte) error) error {
+func (f csvFormat) readRows(ctx context.Context, names []string, visit func(int64, []cell) error) error {
 	var cellIndexes []int
 	visitHeader := func(header []string) error {
 		for _, name := range names {
@@ -147,14 +139,14 @@ func (f csvFormat) readRows(ctx context.Context, names []string, visit func(int6
 		}
 		return nil
 	}
-	texts := make([][]byte, len(names))
+	selected := make([]cell, len(names))
 	return f.readRecords(ctx, visitHeader, func(lineNumber int64, cells []string) error {
 		for index, cellIndex := range cellIndexes {
-			texts[index] = nil
-			if cellIndex >= 0 && cells[cellIndex] != "" {
-				texts[index] = getBytes(cells[cellIndex])
+			selected[index] = cell{}
+			if cellIndex >= 0 {
+				selected[index] = f.newCell(cells[cellIndex])
 			}
 		}
-		return visit(lineNumber, texts)
+		return visit(lineNumber, selected)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"syscall"
 
 	"gocloud.dev/blob"
 
@@ -68,13 +69,20 @@ func checkTableFormat(location, relativePath string) error {
 	return nil
 }
 
+// unescapePathPart keeps a text that its writer has not escaped, such as "50%".
+func unescapePathPart(text string) string {
+	if unescaped, err := url.PathUnescape(text); err == nil {
+		return unescaped
+	}
+	return text
+}
+
 func parsePartitionValues(relativePath string) map[string]string {
 	partitionValues := map[string]string{}
 	elements := strings.Split(relativePath, "/")
 	for _, element := range elements[:len(elements)-1] {
-		name, escaped, isPartition := strings.Cut(element, "=")
-		if value, err := url.PathUnescape(escaped); isPartition && err == nil {
-			partitionValues[name] = strings.TrimPrefix(value, hiveNullValue)
+		if name, value, isPartition := strings.Cut(element, "="); isPartition {
+			partitionValues[unescapePathPart(name)] = strings.TrimPrefix(unescapePathPart(value), hiveNullValue)
 		}
 	}
 	return partitionValues
@@ -91,6 +99,9 @@ func listLocalFiles(location string) (files []*file, err error) {
 		}
 		open := func(context.Context) (fileReader, error) {
 			opened, err := os.Open(path)
+			if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+				return nil, fmt.Errorf("%w: %w", ErrInputChanged, err)
+			}
 			return localReader{opened, info}, err
 		}
 		files = append(files, &file{path, info.Size(), open, parsePartitionValues(relativePath)})

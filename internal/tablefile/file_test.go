@@ -38,6 +38,13 @@ func TestChangedInputFailsTheRead(t *testing.T) {
 		}{
 			"object":      {backuptest.AddKey(bucketURL, "scores.csv"), func() { putObject(t, bucketURL, "scores.csv", replacement) }},
 			"overwritten": {path, func() { putFile(t, path, replacement) }},
+			"removed":     {path, func() { require.NoError(t, os.Remove(path)) }},
+			"removed object": {backuptest.AddKey(bucketURL, "scores.csv"), func() {
+				opened, err := backup.OpenFileLocation(t.Context(), bucketURL)
+				require.NoError(t, err)
+				require.NoError(t, opened.Bucket.Delete(t.Context(), "scores.csv"))
+			}},
+			"emptied object": {backuptest.AddKey(bucketURL, "scores.csv"), func() { putObject(t, bucketURL, "scores.csv", "") }},
 			"renamed": {"file://" + path, func() {
 				putFile(t, path+".new", replacement)
 				require.NoError(t, os.Chtimes(path+".new", time.Time{}, time.Unix(1, 0)))

@@ -83,6 +83,17 @@ func (p *objectParser) visitFields(line []byte, visit func(name []byte, kind jso
 	return nil
 }
 
+// newJSONCell takes what readObjects passes for a field that is not null.
+func newJSONCell(kind jsontext.Kind, text []byte) cell {
+	switch kind {
+	case '"':
+		return cell{text, textSyntax}
+	case '[', '{':
+		return cell{text, jsonSyntax}
+	}
+	return cell{text, literalSyntax}
+}
+
 func (f jsonLinesFormat) inspect(ctx context.Context, table *Table) (rowCount int64, _ []string, err error) {
 	locateRow := func() string { return fmt.Sprintf("%s: row %d", f.name, rowCount+1) }
 	visitField := func(name []byte, kind jsontext.Kind, text []byte) {
@@ -90,39 +101,31 @@ func (f jsonLinesFormat) inspect(ctx context.Context, table *Table) (rowCount in
 		if found == nil {
 			found = table.getColumn(string(name))
 		}
-		switch kind {
-		case '"':
-			if !placeholders[string(text)] {
-				found.addText(text, locateRow)
-			}
-		case '[', '{':
-			found.addJSONValue(text)
-		case 'n':
-		default:
-			found.addUntypedValue(text, false, locateRow)
+		if kind != 'n' {
+			found.addValue(newJSONCell(kind, text), locateRow)
 		}
 	}
 	err = f.readObjects(ctx, visitField, func(int64) error { return table.countInspectedRow(ctx, &rowCount) })
 	return rowCount, nil, err
 }
 
-func (f jsonLinesFormat) readRows(ctx context.Context, names []string, visit func(int64, [][]byte) error) error {
+func (f jsonLinesFormat) readRows(ctx context.Context, names []string, visit func(int64, []cell) error) error {
 	indexByName := map[string]int{}
 	for index, name := range names {
 		indexByName[name] = index
 	}
-	texts := make([][]byte, len(names))
+	cells := make([]cell, len(names))
 	// An empty string must not be nil.
 	buffer := []byte{}
 	visitField := func(name []byte, kind jsontext.Kind, text []byte) {
 		if index, isSelected := indexByName[string(name)]; isSelected && kind != 'n' {
 			buffer = append(buffer, text...)
-			texts[index] = buffer[len(buffer)-len(text):]
+			cells[index] = newJSONCell(kind, buffer[len(buffer)-len(text):])
 		}
 	}
 	return f.readObjects(ctx, visitField, func(lineNumber int64) error {
-		err := visit(lineNumber, texts)
-		clear(texts)
+		err := visit(lineNumber, cells)
+		clear(cells)
 		buffer = buffer[:0]
 		return err
 	})

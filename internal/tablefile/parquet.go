@@ -7,6 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/parquet-go/parquet-go"
 )
@@ -16,7 +17,8 @@ const (
 	parquetReadBytes   = 1 << 20
 	valueBufferLength  = 1024
 	pandasIndexPrefix  = "__index_level_"
-	unsupportedMessage = "%s: column %q has a type that cannot be read: a map, bytes, or a list of lists or of structs"
+	parquetMagic       = "PAR1"
+	unsupportedMessage = "%s: column %q has a type that cannot be read: a map, bytes, a pandas period, or a list of lists or of structs"
 )
 
 // parquetFormat names a field of a struct "struct.field", and gives a list as JSON.
@@ -37,7 +39,7 @@ type parquetColumn struct {
 }
 
 // listParquetColumns returns the columns within group, whose definition level is level.
-func listParquetColumns(group *parquet.Column, prefix string, level int) (columns []parquetColumn) {
+func listParquetColumns(content *parquet.File, group *parquet.Column, prefix string, level int) (columns []parquetColumn) {
 	for _, field := range group.Columns() {
 		found := parquetColumn{name: prefix + field.Name(), leaf: field, listLevel: -1}
 		fieldLevel := level
@@ -46,7 +48,7 @@ func listParquetColumns(group *parquet.Column, prefix string, level int) (column
 		}
 		isList := field.Repeated() || len(field.Columns()) == 1 && field.Columns()[0].Repeated()
 		if !isList && !field.Leaf() {
-			columns = append(columns, listParquetColumns(field, found.name+".", fieldLevel)...)
+			columns = append(columns, listParquetColumns(content, field, found.name+".", fieldLevel)...)
 			continue
 		}
 		if isList {
@@ -57,7 +59,7 @@ func listParquetColumns(group *parquet.Column, prefix string, level int) (column
 			found.leaf = found.leaf.Columns()[0]
 		}
 		if found.leaf.Leaf() && found.leaf.MaxRepetitionLevel() <= 1 {
-			found.valueType = findParquetType(found.leaf.Type())
+			found.valueType = findParquetType(found.leaf.Type(), content.Metadata().CreatedBy)
 		}
 		if !strings.HasPrefix(found.name, pandasIndexPrefix) {
 			columns = append(columns, found)
@@ -78,62 +80,58 @@ func (f parquetFormat) readFile(ctx context.Context, read func(*parquet.File, []
 			err = fmt.Errorf("%s is damaged: %v", f.name, cause)
 		}
 	}()
-	content, err := parquet.OpenFile(reader, f.size,
-		parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(parquetReadBytes))
+	content, err := openParquet(reader, f.size)
 	if err != nil {
 		return fmt.Errorf("%s is incomplete or damaged: %w", f.name, err)
 	}
-	return read(content, listParquetColumns(content.Root(), "", 0))
+	columns := listParquetColumns(content, content.Root(), "", 0)
+	arrowTypes, err := readArrowTypes(content, len(content.Metadata().Schema))
+	if err != nil {
+		return fmt.Errorf("%s is damaged: %w", f.name, err)
+	}
+	for index, source := range columns {
+		if arrowType, isSet := arrowTypes[source.name]; isSet && source.valueType != nil && source.leaf.Type().Kind() == parquet.Int64 {
+			columns[index].valueType = arrowType
+		}
+	}
+	return read(content, columns)
+}
+
+func openParquet(reader io.ReaderAt, size int64) (*parquet.File, error) {
+	return parquet.OpenFile(reader, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(parquetReadBytes))
+}
+
+// getSyntax needs a column that can be read.
+func (c *parquetColumn) getSyntax() syntax {
+	if c.listLevel >= 0 {
+		return jsonSyntax
+	}
+	return c.valueType.syntax
 }
 
 func (f parquetFormat) inspect(ctx context.Context, table *Table) (rowCount int64, names []string, err error) {
 	err = f.readFile(ctx, func(content *parquet.File, columns []parquetColumn) error {
 		rowCount = content.NumRows()
+		isNamed := map[string]bool{}
 		for _, source := range columns {
 			names = append(names, source.name)
 			found := table.getColumn(source.name)
 			switch {
 			case source.valueType == nil:
 				found.unusableErr = fmt.Errorf(unsupportedMessage, f.name, source.name)
-			case source.listLevel < 0:
-				found.syntax |= source.valueType.syntax
-			case source.valueType.syntax&(float32Syntax|float64Syntax) == 0:
-				found.syntax |= jsonSyntax
-			default:
-				found.syntax |= numberListSyntax
-				if err := f.findDimension(content, source, found); err != nil {
-					return err
-				}
+			case isNamed[source.name]:
+				found.unusableErr = fmt.Errorf("%s has column %q twice", f.name, source.name)
+			case rowCount > 0:
+				found.addSyntax(source.getSyntax(), f.name)
 			}
+			isNamed[source.name] = true
 		}
 		return nil
 	})
 	return rowCount, names, err
 }
 
-var errDimensionFound = errors.New("the dimension is found")
-
-// findDimension reads source up to its first list that is not empty, unless found has a dimension.
-func (f parquetFormat) findDimension(content *parquet.File, source parquetColumn, found *column) error {
-	if found.dimension != 0 {
-		return nil
-	}
-	err := f.readColumns(content, []*parquetColumn{&source}, func(_ int64, texts [][]byte) error {
-		if texts[0] != nil {
-			_, found.dimension = classifyList(texts[0])
-		}
-		if found.dimension != 0 {
-			return errDimensionFound
-		}
-		return nil
-	})
-	if errors.Is(err, errDimensionFound) {
-		return nil
-	}
-	return err
-}
-
-func (f parquetFormat) readRows(ctx context.Context, names []string, visit func(int64, [][]byte) error) error {
+func (f parquetFormat) readRows(ctx context.Context, names []string, visit func(int64, []cell) error) error {
 	return f.readFile(ctx, func(content *parquet.File, columns []parquetColumn) error {
 		selected := make([]*parquetColumn, len(names))
 		for index := range columns {
@@ -146,35 +144,44 @@ func (f parquetFormat) readRows(ctx context.Context, names []string, visit func(
 }
 
 // readColumns gives NULL for an element of columns that is nil.
-func (f parquetFormat) readColumns(content *parquet.File, columns []*parquetColumn, visit func(int64, [][]byte) error) error {
+func (f parquetFormat) readColumns(content *parquet.File, columns []*parquetColumn, visit func(int64, []cell) error) error {
 	rowNumber := int64(0)
-	texts := make([][]byte, len(columns))
-	readRowGroup := func(group parquet.RowGroup) (err error) {
+	cells := make([]cell, len(columns))
+	getWidened := sync.OnceValues(func() (*parquet.File, error) { return openWidened(content) })
+	readRowGroup := func(groupIndex int) (err error) {
 		cursors := make([]*parquetCursor, len(columns))
 		for index, source := range columns {
-			if source != nil {
-				cursors[index] = newParquetCursor(source, group)
-				defer cursors[index].reader.Close()
+			if source == nil {
+				continue
 			}
+			opened := content
+			if isDeltaInt32(&content.Metadata().RowGroups[groupIndex].Columns[source.leaf.Index()]) {
+				if opened, err = getWidened(); err != nil {
+					return fmt.Errorf("%s: %w", f.name, err)
+				}
+			}
+			cursors[index] = newParquetCursor(source, opened.RowGroups()[groupIndex])
+			defer cursors[index].reader.Close()
 		}
-		for range group.NumRows() {
+		for range content.RowGroups()[groupIndex].NumRows() {
 			rowNumber++
 			for index, cursor := range cursors {
 				if cursor == nil {
 					continue
 				}
-				if texts[index], err = cursor.readText(); err != nil {
+				cells[index].syntax = cursor.getSyntax()
+				if cells[index].text, err = cursor.readText(); err != nil {
 					return fmt.Errorf("%s: column %q: %w", f.locateRow(rowNumber), cursor.name, err)
 				}
 			}
-			if err := visit(rowNumber, texts); err != nil {
+			if err := visit(rowNumber, cells); err != nil {
 				return err
 			}
 		}
 		return nil
 	}
-	for _, group := range content.RowGroups() {
-		if err := readRowGroup(group); err != nil {
+	for groupIndex := range content.RowGroups() {
+		if err := readRowGroup(groupIndex); err != nil {
 			return err
 		}
 	}
@@ -213,7 +220,7 @@ func (c *parquetCursor) fillBuffer() error {
 // readText returns the next row's text, or nil for NULL. It is valid until the next call.
 func (c *parquetCursor) readText() ([]byte, error) {
 	if err := c.fillBuffer(); err != nil {
-		return nil, fmt.Errorf("the file is damaged: %w", err)
+		return nil, fmt.Errorf("its page cannot be read, or has an encoding that is not supported: %w", err)
 	}
 	first := c.unread[0]
 	c.unread = c.unread[1:]

@@ -1,21 +1,21 @@
 package tablefile
 
 import (
+	"encoding/binary"
 	"fmt"
+	"math"
 	"math/big"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/parquet-go/parquet-go"
+	"github.com/parquet-go/parquet-go/deprecated"
 	parquetformat "github.com/parquet-go/parquet-go/format"
-)
+	"github.com/x448/float16"
 
-// These are the layouts of PostgreSQL's texts, so that a file and a capture of the same table give the same values.
-const (
-	timeLayout      = "15:04:05.999999999"
-	timestampLayout = time.DateOnly + " " + timeLayout
-	utcLayout       = timestampLayout + "-07"
+	"github.com/bilmora/genpin/internal/values"
 )
 
 const (
@@ -24,7 +24,7 @@ const (
 	unixEpochJulianDay = 2440588
 )
 
-// parquetType converts the values of a column to text.
+// parquetType converts the values of a column to PostgreSQL's text. Those of an INT32 column may be INT64 (see isDeltaInt32).
 type parquetType struct {
 	syntax     syntax
 	appendText func(destination []byte, value parquet.Value) []byte
@@ -35,14 +35,14 @@ func (t *parquetType) appendJSON(destination []byte, value parquet.Value) ([]byt
 	switch {
 	case value.IsNull():
 		return append(destination, "null"...), nil
-	case t.syntax == textSyntax || t.syntax == formattedSyntax:
+	case t.syntax&(textSyntax|formattedSyntax|intervalSyntax) != 0:
 		return jsontext.AppendQuote(destination, t.appendText(nil, value))
 	}
 	return t.appendText(destination, value), nil
 }
 
 // findParquetType returns nil for a type that has no text.
-func findParquetType(source parquet.Type) *parquetType {
+func findParquetType(source parquet.Type, writer string) *parquetType {
 	var annotation parquetformat.LogicalTypeValue
 	if logical := source.LogicalType(); logical != nil {
 		annotation = logical.Value
@@ -56,46 +56,63 @@ func findParquetType(source parquet.Type) *parquetType {
 		return &parquetType{0, appendByteArray}
 	case *parquetformat.UUIDType:
 		return &parquetType{formattedSyntax, appendUUID}
+	case *parquetformat.Float16Type:
+		return &parquetType{float32Syntax, appendFloat16}
 	case *parquetformat.DecimalType:
-		return newDecimalType(int(logical.Scale))
+		return newDecimalType(source.Kind(), int(logical.Scale))
 	case *parquetformat.DateType:
-		return newTimeType(time.DateOnly, secondsPerDay*time.Second)
+		return newTimeType(secondsPerDay*time.Second, math.MaxInt32, values.AppendDate)
 	case *parquetformat.TimeType:
-		return newTimeType(timeLayout, logical.Unit.Value.Duration())
-	case *parquetformat.TimestampType:
-		if logical.IsAdjustedToUTC {
-			return newTimeType(utcLayout, logical.Unit.Value.Duration())
+		// Other writers set this flag for a time without a zone too.
+		if logical.IsAdjustedToUTC && strings.HasPrefix(writer, "DuckDB") {
+			return newDurationType(formattedSyntax, logical.Unit.Value.Duration(), "+00")
 		}
-		return newTimeType(timestampLayout, logical.Unit.Value.Duration())
+		return newDurationType(formattedSyntax, logical.Unit.Value.Duration(), "")
+	case *parquetformat.TimestampType:
+		return newTimeType(logical.Unit.Value.Duration(), math.MaxInt64, func(destination []byte, instant time.Time) []byte {
+			return values.AppendTimestamp(destination, instant, logical.IsAdjustedToUTC)
+		})
 	case *parquetformat.IntType:
 		if !logical.IsSigned {
-			return &parquetType{largeIntegerSyntax, appendUnsigned}
+			return unsignedTypeByKind[source.Kind()]
 		}
 	}
+	if converted := source.ConvertedType(); converted != nil && *converted == deprecated.Interval {
+		return &parquetType{intervalSyntax, appendInterval}
+	}
 	return typeByKind[source.Kind()]
+}
+
+var unsignedTypeByKind = map[parquet.Kind]*parquetType{
+	parquet.Int32: {integerSyntax, func(destination []byte, value parquet.Value) []byte {
+		return strconv.AppendUint(destination, uint64(value.Uint32()), 10)
+	}},
+	parquet.Int64: {largeIntegerSyntax, func(destination []byte, value parquet.Value) []byte {
+		return strconv.AppendUint(destination, value.Uint64(), 10)
+	}},
 }
 
 var typeByKind = map[parquet.Kind]*parquetType{
 	parquet.Boolean: {boolSyntax, func(destination []byte, value parquet.Value) []byte {
 		return strconv.AppendBool(destination, value.Boolean())
 	}},
-	parquet.Int32: {integerSyntax, appendSigned},
-	parquet.Int64: {largeIntegerSyntax, appendSigned},
+	parquet.Int32: {integerSyntax, func(destination []byte, value parquet.Value) []byte {
+		return strconv.AppendInt(destination, int64(value.Int32()), 10)
+	}},
+	parquet.Int64: {largeIntegerSyntax, func(destination []byte, value parquet.Value) []byte {
+		return strconv.AppendInt(destination, value.Int64(), 10)
+	}},
 	parquet.Int96: {formattedSyntax, func(destination []byte, value parquet.Value) []byte {
 		words := value.Int96()
 		nanoseconds := int64(words[1])<<32 | int64(words[0])
-		return time.Unix((int64(words[2])-unixEpochJulianDay)*secondsPerDay, nanoseconds).UTC().AppendFormat(destination, utcLayout)
+		return values.AppendTimestamp(destination, time.Unix((int64(words[2])-unixEpochJulianDay)*secondsPerDay, nanoseconds), true)
 	}},
 	parquet.Float: {float32Syntax, func(destination []byte, value parquet.Value) []byte {
-		return appendFloat(destination, float64(value.Float()), 32)
+		return values.AppendFloatText(destination, float64(value.Float()), 32)
 	}},
 	parquet.Double: {float64Syntax, func(destination []byte, value parquet.Value) []byte {
-		return appendFloat(destination, value.Double(), 64)
+		return values.AppendFloatText(destination, value.Double(), 64)
 	}},
-}
-
-func appendFloat(destination []byte, number float64, bitSize int) []byte {
-	return strconv.AppendFloat(destination, number, 'g', -1, bitSize)
 }
 
 func appendByteArray(destination []byte, value parquet.Value) []byte {
@@ -107,48 +124,51 @@ func appendUUID(destination []byte, value parquet.Value) []byte {
 	return fmt.Appendf(destination, "%x-%x-%x-%x-%x", id[:4], id[4:6], id[6:8], id[8:10], id[10:])
 }
 
-func getSigned(value parquet.Value) int64 {
-	if value.Kind() == parquet.Int32 {
-		return int64(value.Int32())
-	}
-	return value.Int64()
-}
-
-func appendSigned(destination []byte, value parquet.Value) []byte {
-	return strconv.AppendInt(destination, getSigned(value), 10)
-}
-
-func appendUnsigned(destination []byte, value parquet.Value) []byte {
-	if value.Kind() == parquet.Int32 {
-		return strconv.AppendUint(destination, uint64(value.Uint32()), 10)
-	}
-	return strconv.AppendUint(destination, value.Uint64(), 10)
-}
-
-// newTimeType returns the type of an integer that counts units since the Unix epoch, or since midnight.
-func newTimeType(layout string, unit time.Duration) *parquetType {
+// newTimeType returns the type of an integer that counts units since the Unix epoch. DuckDB writes the infinities as
+// infinity and its negation.
+func newTimeType(unit time.Duration, infinity int64, appendTime func([]byte, time.Time) []byte) *parquetType {
 	return &parquetType{formattedSyntax, func(destination []byte, value parquet.Value) []byte {
-		count := getSigned(value)
-		if unit >= time.Second {
-			return time.Unix(count*int64(unit/time.Second), 0).UTC().AppendFormat(destination, layout)
+		count := value.Int64()
+		if infinity == math.MaxInt32 {
+			count = int64(value.Int32())
 		}
-		unitsPerSecond := int64(time.Second / unit)
-		return time.Unix(count/unitsPerSecond, count%unitsPerSecond*int64(unit)).UTC().AppendFormat(destination, layout)
+		switch {
+		case count == infinity:
+			return append(destination, "infinity"...)
+		case count <= -infinity:
+			return append(destination, "-infinity"...)
+		}
+		return appendTime(destination, values.AddToEpoch(count, unit))
 	}}
 }
 
-func newDecimalType(scale int) *parquetType {
-	divisor := new(big.Int).Exp(big.NewInt(10), big.NewInt(int64(scale)), nil)
+// newDurationType returns the type of a duration or a time of day.
+func newDurationType(valueSyntax syntax, unit time.Duration, suffix string) *parquetType {
+	return &parquetType{valueSyntax, func(destination []byte, value parquet.Value) []byte {
+		return append(values.NewInterval(value.Int64(), unit).AppendText(destination), suffix...)
+	}}
+}
+
+func appendInterval(destination []byte, value parquet.Value) []byte {
+	getPart := func(index int) int64 { return int64(int32(binary.LittleEndian.Uint32(value.ByteArray()[4*index:]))) }
+	interval := values.NewInterval(int64(uint32(getPart(2))), time.Millisecond)
+	interval.Months, interval.Days = getPart(0), getPart(1)
+	return interval.AppendText(destination)
+}
+
+func appendFloat16(destination []byte, value parquet.Value) []byte {
+	number := float16.Frombits(binary.LittleEndian.Uint16(value.ByteArray())).Float32()
+	return values.AppendFloatText(destination, float64(number), 32)
+}
+
+func newDecimalType(kind parquet.Kind, scale int) *parquetType {
 	return &parquetType{decimalSyntax, func(destination []byte, value parquet.Value) []byte {
-		unscaled := new(big.Int)
-		if kind := value.Kind(); kind == parquet.Int32 || kind == parquet.Int64 {
-			unscaled.SetInt64(getSigned(value))
-		} else if encoded := value.ByteArray(); len(encoded) > 0 && int8(encoded[0]) < 0 {
-			// The bytes are big-endian two's complement.
-			unscaled.Sub(unscaled.SetBytes(encoded), new(big.Int).Lsh(big.NewInt(1), uint(8*len(encoded))))
-		} else {
-			unscaled.SetBytes(encoded)
+		switch kind {
+		case parquet.Int32:
+			return values.AppendScaledInteger(destination, big.NewInt(int64(value.Int32())), scale)
+		case parquet.Int64:
+			return values.AppendScaledInteger(destination, big.NewInt(value.Int64()), scale)
 		}
-		return append(destination, new(big.Rat).SetFrac(unscaled, divisor).FloatString(scale)...)
+		return values.AppendScaledInteger(destination, values.DecodeTwosComplement(value.ByteArray()), scale)
 	}}
 }

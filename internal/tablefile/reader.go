@@ -3,15 +3,19 @@ package tablefile
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"net/http"
 	"os"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 	"gocloud.dev/blob"
+	"gocloud.dev/gcerrors"
 )
 
 // ErrInputChanged reports that a file is no longer the version that was listed.
@@ -56,6 +60,9 @@ func (r objectReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		return 0, io.EOF
 	}
 	body, err := r.bucket.NewRangeReader(r.ctx, r.object.Key, offset, length, nil)
+	if isMissingRange(err) {
+		return 0, fmt.Errorf("%w: %w", ErrInputChanged, err)
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -76,6 +83,12 @@ func (r objectReader) ReadAt(buffer []byte, offset int64) (int, error) {
 		return byteCount, io.EOF
 	}
 	return byteCount, err
+}
+
+// isMissingRange reports whether err says that the object was removed or shortened.
+func isMissingRange(err error) bool {
+	response, hasResponse := errors.AsType[*smithyhttp.ResponseError](err)
+	return gcerrors.Code(err) == gcerrors.NotFound || hasResponse && response.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable
 }
 
 // Close implements io.Closer.

@@ -46,8 +46,18 @@ func readNodes(t *testing.T, idColumn string, locations ...string) (nodes []stri
 	require.NoError(t, err)
 	binding.SetSchema(&genpinv1.Schema{})
 	err = table.ReadBatches(t.Context(), func(batch *Batch) error {
-		for _, row := range batch.Rows {
-			events, _, err := binding.AppendEvents(nil, nil, row)
+		for index := range batch.CountRows() {
+			var row Row
+			if err := batch.ConvertRow(index, &row); err != nil {
+				return err
+			}
+			for columnIndex, value := range row.Values {
+				if value.State == mapping.Invalid {
+					return fmt.Errorf("%s: column %q: %s", batch.LocateRow(index), table.columns[columnIndex].name, value.Text)
+				}
+			}
+			binding.SetKinds(row.Kinds)
+			events, _, err := binding.AppendEvents(nil, nil, row.Values)
 			require.NoError(t, err)
 			encoded, err := protojson.Marshal(events[0].GetPutNode().Properties)
 			require.NoError(t, err)
@@ -91,7 +101,7 @@ func TestFilesOfEachToolGiveTheSameRows(t *testing.T) {
 
 func TestSpreadsheetFilesGiveTheSameRows(t *testing.T) {
 	const content = "id;score;count;is_active;code; note ;region;\r\n" +
-		"1;0,25;3;TRUE;007;\"Zoë, \"\"the first\"\"\r\nline\";north;\r\n2;1,00E-07;;FALSE;+4912;plain;north;\r\n" +
+		"1;0,25;3;TRUE;007;\"Zoë, \"\"the first\"\"\nline\";north;\r\n2;1,00E-07;;FALSE;+4912;plain;north;\r\n" +
 		"9007199254740993;-12;5;TRUE;10;;south;\r\n;;;;;;;\r\n"
 	requireNodes(t, sameNodes, "id", writeFile(t, byteOrderMark+content))
 	requireNodes(t, sameNodes, "id", writeFile(t, "sep=;\r\n"+content))
@@ -130,8 +140,9 @@ func TestParquetListsCrossPagesAndRowGroups(t *testing.T) {
 }
 
 func TestKindOfAColumnHoldsTheValuesOfAllFiles(t *testing.T) {
-	requireNodes(t, `[{"id": "1.10", "a": 1, "b": "1", "c": "12345678901234567890"}, {"id": "1.1", "a": 0.5, "b": "x", "c": "1"}]`, "id",
-		writeFile(t, "id,a,b,c\n1.10,1,1,12345678901234567890\n"), writeFile(t, ""), writeFile(t, `{"id": 1.1, "a": 0.5, "b": "x", "c": 1}`))
+	requireNodes(t, `[{"id": "1.10", "a": 1, "b": "1", "c": "12345678901234567890"}, {"id": "1.1", "a": 0.5, "b": "x", "c": "1"}, {"id": 2, "a": 1, "b": 1, "c": 1}]`, "id",
+		writeFile(t, "id,a,b,c\n1.10,1,1,12345678901234567890\n"), writeFile(t, ""), writeFile(t, "id,a,b,c\n1.1,0.5,x,1\n"),
+		writeFile(t, `{"id": 2, "a": 1, "b": 1, "c": 1}`))
 }
 
 func TestBadInputNamesItsRowAndCause(t *testing.T) {

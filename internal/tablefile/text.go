@@ -65,9 +65,12 @@ func detectTextFormat(ctx context.Context, input textFile) (detected format, err
 		if err != nil && !errors.Is(err, io.EOF) {
 			return err
 		}
-		firstLine, _, _ := bytes.Cut(bytes.TrimLeft(sample, "\r\n "), []byte{'\n'})
+		physicalLine, _, _ := bytes.Cut(sample, []byte{'\n'})
+		// The last element is the header of an empty file.
+		records := append(listSampleRecords(sample), nil)
+		firstLine := bytes.TrimLeft(records[0], "\r ")
 		switch {
-		case bytes.IndexByte(firstLine, 0) >= 0:
+		case bytes.IndexByte(physicalLine, 0) >= 0:
 			return errors.New("expected Parquet, or CSV or JSON Lines that is plain or compressed with gzip")
 		case bytes.IndexByte(bytes.TrimRight(firstLine, "\r"), '\r') >= 0:
 			return errors.New("its lines end with CR alone; save it with LF or CRLF")
@@ -76,7 +79,7 @@ func detectTextFormat(ctx context.Context, input textFile) (detected format, err
 		case bytes.HasPrefix(firstLine, []byte{'{'}):
 			detected = jsonLinesFormat{input}
 		default:
-			detected = newCSVFormat(input, bytes.TrimSuffix(firstLine, []byte{'\r'}))
+			detected = newCSVFormat(input, records)
 		}
 		return nil
 	})

@@ -113,9 +113,11 @@ func (e entityTest) readTable(directory string) (rows []string) {
 	require.NoError(e.T, err)
 	columns := table.ListColumns()
 	require.NoError(e.T, table.ReadBatches(e.T.Context(), func(batch *tablefile.Batch) error {
-		for _, row := range batch.Rows {
+		for rowIndex := range batch.CountRows() {
+			var row tablefile.Row
+			require.NoError(e.T, batch.ConvertRow(rowIndex, &row))
 			var pairs []string
-			for index, value := range row {
+			for index, value := range row.Values {
 				if value.State != mapping.Null {
 					pairs = append(pairs, columns[index].Name+"="+string(value.Text))
 				}

@@ -74,6 +74,9 @@ type ColumnUse struct {
 	StringColumns []string
 	// NewFeatureColumns become a feature whose type neither the mapping file nor AdoptFeatureTypes has set.
 	NewFeatureColumns []string
+	// TypedFeatureColumns become any other feature that is no string.
+	TypedFeatureColumns []string
+	LabelColumns        []string
 }
 
 // Bind resolves the table's mappings. onInvalid gets OutcomeMarked or OutcomeOmitted for each invalid value.
@@ -233,11 +236,18 @@ func (b *Binding) ListColumnUses() []ColumnUse {
 			use.StringColumns = listNames([]int{item.textIndex})
 		}
 		for _, bound := range item.fields {
-			if item.kind == featureKind && !bound.isTypeDeclared && !bound.isTypeAdopted {
-				use.NewFeatureColumns = append(use.NewFeatureColumns, b.columns[bound.columnIndex].Name)
+			name := b.columns[bound.columnIndex].Name
+			switch {
+			case bound.isLabel:
+				use.LabelColumns = append(use.LabelColumns, name)
+			case item.kind != featureKind:
+			case !bound.isTypeDeclared && !bound.isTypeAdopted:
+				use.NewFeatureColumns = append(use.NewFeatureColumns, name)
+			case bound.featureType != genpinv1.ColumnType_COLUMN_TYPE_STRING:
+				use.TypedFeatureColumns = append(use.TypedFeatureColumns, name)
 			}
 			if item.kind == featureKind && bound.featureType == genpinv1.ColumnType_COLUMN_TYPE_STRING {
-				use.StringColumns = append(use.StringColumns, b.columns[bound.columnIndex].Name)
+				use.StringColumns = append(use.StringColumns, name)
 			}
 		}
 		uses = append(uses, use)
@@ -247,6 +257,7 @@ func (b *Binding) ListColumnUses() []ColumnUse {
 
 // AdoptFeatureTypes converts each column without a declared type to the type that its feature has in current, if that
 // exists. It is for a source whose types are inferred from its values. An integer is still never rounded.
+// A new feature is left out while its column is Untyped.
 func (b *Binding) AdoptFeatureTypes(current *genpinv1.Schema) {
 	schemaIndex := schema.NewIndex(current)
 	for _, item := range b.items {
@@ -258,6 +269,16 @@ func (b *Binding) AdoptFeatureTypes(current *genpinv1.Schema) {
 				bound.isTypeAdopted = true
 			}
 		}
+		item.fields = slices.DeleteFunc(item.fields, func(bound field) bool {
+			return item.kind == featureKind && !bound.isTypeDeclared && !bound.isTypeAdopted && b.columns[bound.columnIndex].Type.Kind == Untyped
+		})
+	}
+}
+
+// SetKinds gives each column the kind of the next row's value. It is for a source whose types are inferred from its values.
+func (b *Binding) SetKinds(kinds []Kind) {
+	for index, kind := range kinds {
+		b.columns[index].Type.Kind = kind
 	}
 }
 

@@ -38,12 +38,22 @@ func parseCell(bound field, sourceType Type, text []byte) (cell row.Cell, err er
 			err = errors.New("the value is not a boolean")
 		}
 	default:
-		cell.String = string(text)
+		cell.String = formatStringCell(sourceType, text)
 	}
 	if err != nil {
 		return row.Cell{}, err
 	}
 	return cell, nil
+}
+
+// formatStringCell gives a float the same text from every source.
+func formatStringCell(sourceType Type, text []byte) string {
+	if bitSize := sourceType.Kind.getFloatBitSize(); bitSize != 0 && !sourceType.IsArray {
+		if number, err := values.ParseFloat(text, bitSize); err == nil {
+			text = values.AppendFloatText(nil, number, bitSize)
+		}
+	}
+	return string(text)
 }
 
 // parseFloatCell rounds only a fraction, and only if the mapping file declares the feature's type.

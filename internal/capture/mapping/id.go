@@ -61,7 +61,7 @@ func (b *Binding) isAmbiguous(id *template, columnIndexes []int, position int, p
 	separator := id.literals[position+1]
 	lacksFixedSyntax := func(index int) bool {
 		valueType := b.columns[index].Type
-		return valueType.IsArray || valueType.Kind != Formatted && !valueType.Kind.isNumber()
+		return b.columns[index].HasMixedKinds || valueType.IsArray || valueType.Kind != Formatted && !valueType.Kind.isNumber()
 	}
 	canContinueValue := func(literal string) bool { return strings.ContainsAny(literal, "0123456789. ") }
 	laterLiterals := id.literals[position+1 : len(columnIndexes)]

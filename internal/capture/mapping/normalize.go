@@ -40,7 +40,11 @@ func normalizeText(column Column, text string) (string, error) {
 		}
 		return strings.ToLower(text), nil
 	case Interval:
-		return column.Decoder.NormalizeInterval(text)
+		if strings.HasSuffix(text, "infinity") {
+			return text, nil
+		}
+		interval, err := values.ParseInterval(text)
+		return string(interval.Justify().AppendText(nil)), err
 	}
 	return text, nil
 }

@@ -82,18 +82,18 @@ type Column struct {
 	TypeModifier int32
 	// HasNondeterministicCollation is true if the source can consider different strings equal.
 	HasNondeterministicCollation bool
-	// Decoder is required if the type is an array or an Interval.
+	// Decoder is required if the type is an array.
 	Decoder Decoder
 	// IsSchemaless is true if only values have shown Type. A float feature may then round a fraction.
 	IsSchemaless bool
+	// HasMixedKinds is true if SetKinds gives some values another kind than others.
+	HasMixedKinds bool
 }
 
 // Decoder parses the values whose text form only their source knows. It must be safe for concurrent use.
 type Decoder interface {
 	// ParseArray returns the elements of an array of arrayType.
 	ParseArray(arrayType Type, text []byte) (Array, error)
-	// NormalizeInterval returns one text for all intervals that the source considers equal.
-	NormalizeInterval(text string) (string, error)
 }
 
 // Array is a parsed array.
@@ -158,7 +158,7 @@ func (c Column) checkLabelUse() error {
 // checkIDUse returns an error unless equal values of the column give equal ids.
 func (c Column) checkIDUse() error {
 	switch c.Type.Kind {
-	case Text, Bool, Integer, Formatted:
+	case Text, Bool, Integer, Formatted, Untyped:
 		if !c.HasNondeterministicCollation {
 			return nil
 		}

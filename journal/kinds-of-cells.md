@@ -1,0 +1,18 @@
+# A kind for each cell
+
+**Problem.** `load` gave each column one kind, from all its rows. So one cell changed the others: a string made lists into text, `[]` made a vector column unusable, and `12345678901234567.89` went through the float that its column was.
+Parquet and Kafka also had their own texts for times and decimals. [The bugs](bugs/bug-k1359-files-changed-values.md) were found one by one.
+
+**Rule.** A value of Parquet or JSON Lines keeps its own kind. The column's kind only gives a new feature its type, and says whether CSV cells are strings. Package `values` has PostgreSQL's text for times, intervals, floats and decimals.
+
+| Question | Options | Choice |
+|---|---|---|
+| CSV cells | A kind for each; the column's | The column's, unless the target has a type. `10115` beside `01067` is a postal code, and only the other rows show it. |
+| `7.0` as a CSV id | Always `7`; always the text; by its column | By its column, as before. pandas writes `7.0` for an integer, and `1.0` beside `1.1` is a version. Nothing in the cell tells them apart. |
+| A decimal that no float64 has as its shortest form | Round; refuse | Refuse, unless it is what `printf` gives for a float with 17 digits or more and 10 places or more. Refusing those too would refuse the scores of C and numpy, and `--group` has no `types`. The first rule tried had no bound on the places, and took the amount 90071992547409.91 for the float that reads back as …409.9. |
+| A double for an existing float32 feature | Round; refuse | `load` rounds a fraction, as an append does. Capture refuses, because its mapping can declare the type. |
+| A column without a value | String; refuse; leave out | Leave out, as Kafka capture does. |
+| Deltas of 33 bits | Refuse the encoding; decode pages; read the chunk as INT64 | The last. The library cannot be given a decoder, and refusing would also refuse the files that it reads correctly. |
+| CRLF in a quoted cell | A parser of our own; a filter before `encoding/csv` | The filter. With strict quoting, the parity of the quotes says whether a line break is in a cell. |
+
+CSV has no types, so two things cannot be known from it. The labels `1.10` and `1.1` are one number unless their column has a text, and an empty string is a null.
