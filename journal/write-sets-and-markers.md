@@ -15,10 +15,14 @@ A write set said what a stream will write, but reads used it for what the stream
 
 The deletes of an unmapped table are writes too, and put its data back into the set. Capture therefore opens the stream once more after such a copy.
 
+The first version kept the former set only in the coordinators' memory, until the narrowing was published. That was wrong after a restart, and for every older generation that a lease or a fallback reads (K1680, K1683).
+The sequencer now puts it in the cut, with its last generation, which needs no state anywhere else.
+
 ## When a marker is discarded
 
 A new column, or a second table in one group, leaves the write set as it is, so the producer has to say that its mapping has changed. A digest was chosen over a flag, because capture from Kafka gets it without comparing checkpoints, and a repeated call changes nothing.
-A stream of `d64f3d93` has no digest. Its first one is adopted, so an upgrade fails no read. An upgrade and a new column in the same restart are not noticed.
+A stream of `d64f3d93` has no digest. Adopting its first one missed an upgrade together with a new table (K1681), so that now discards the marker, unless the producer says that its mapping is unchanged.
+Capture from PostgreSQL knows that from its checkpoint. After the upgrade of a capture from Kafka, reads of its data fail until its first marker.
 
 Lowering the marker was not enough. A gateway keeps each stream's freshness, and an unknown lag also follows every failover, so it could not clear that on an unknown lag. `marker_epoch` tells the two apart.
 

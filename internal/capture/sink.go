@@ -21,6 +21,8 @@ const invalidValueLogInterval = 10 * time.Second
 // unless they say otherwise.
 type Sink struct {
 	Options
+	// IsMappingUnchanged is set before OpenWriter by a source whose checkpoint proves it.
+	IsMappingUnchanged bool
 	// writer is opened once. writerOpened is then closed.
 	writer       *Writer
 	writerOpened chan struct{}
@@ -63,7 +65,9 @@ func (s *Sink) OpenWriter(ctx context.Context) (*Writer, error) {
 	}
 	opened, err := openWriter(ctx, s.Client, s.Logger, s.Mapping.Name,
 		client.MaxSourceLag(s.Mapping.MaxSourceLag), client.DeclareWriteSet(s.Mapping.GetWriteSet()),
-		func(request *genpinv1.OpenStreamRequest) { request.MappingDigest = s.Mapping.ComputeDigest() })
+		func(request *genpinv1.OpenStreamRequest) {
+			request.MappingDigest, request.IsMappingUnchanged = s.Mapping.ComputeDigest(), s.IsMappingUnchanged
+		})
 	if err != nil {
 		return nil, fmt.Errorf("open stream %q: %w", s.Mapping.Name, err)
 	}

@@ -23,9 +23,6 @@ type followedSource struct {
 	// progress is that of head, the latest head that was read.
 	progress *genpinv1.SourceProgress
 	head     uint64
-	// writeSet is that of progress, and until narrowingHead is published also the data that earlier heads had.
-	writeSet      *genpinv1.WriteSet
-	narrowingHead uint64
 	// endHead is the first head that was read without the stream, or 0. The stream counts for the generations below it.
 	endHead uint64
 	// hasBeenUnreported is set once a head has had the stream without a marker.
@@ -70,12 +67,6 @@ func (s *followedSource) recordHead(progress *genpinv1.SourceProgress, read head
 	if progress.Marker != s.progress.GetMarker() {
 		s.markerHead = read.head
 	}
-	if s.progress == nil {
-		s.writeSet = progress.WriteSet
-	} else if !sourcelag.Includes(progress.WriteSet, s.progress.WriteSet) {
-		s.narrowingHead = read.head
-	}
-	s.writeSet = sourcelag.Union(s.writeSet, progress.WriteSet)
 	s.progress = progress
 	s.hasBeenUnreported = s.hasBeenUnreported || s.isUnreported()
 	s.advanceHead(read)
@@ -152,28 +143,30 @@ func (s *followedSource) findJudgedGeneration(limit uint64, now time.Duration) u
 	return limit
 }
 
-// advance discards what concerns only generations below published. It reports whether the write set has changed.
-func (s *followedSource) advance(published uint64) (hasNarrowed bool) {
-	if hasNarrowed = s.narrowingHead != 0 && published >= s.narrowingHead; hasNarrowed {
-		s.writeSet, s.narrowingHead = s.progress.WriteSet, 0
-	}
+// advance discards what concerns only generations below published.
+func (s *followedSource) advance(published uint64) {
 	s.freshness.advance(published)
 	for len(s.laggingRanges) > 0 && s.laggingRanges[0].last < published {
 		s.laggingRanges = s.laggingRanges[1:]
 	}
-	return hasNarrowed
 }
 
 // describeState returns the state of the stream, with lag if isLagKnown.
 func (s *followedSource) describeState(lag time.Duration, isLagKnown bool) *genpinv1.SourceState {
 	state := &genpinv1.SourceState{
-		Stream: s.progress.Stream, Status: s.progress.Status, WriteSet: s.writeSet, MarkerEpoch: s.progress.MarkerEpoch,
+		Stream: s.progress.Stream, Status: s.progress.Status, WriteSet: s.progress.WriteSet, Former: s.progress.Former, MarkerEpoch: s.progress.MarkerEpoch,
 		MaxSourceLag: durationpb.New(sourcelag.GetMaxLag(s.progress.MaxSourceLag)),
 	}
 	if isLagKnown {
 		state.Lag = durationpb.New(max(lag, 0))
 	}
 	return state
+}
+
+// isWidenedBy reports whether some generation up to the head of progress may have data of the stream that is not known yet.
+func (s *followedSource) isWidenedBy(progress *genpinv1.SourceProgress) bool {
+	return s.progress == nil || !sourcelag.Includes(s.progress.WriteSet, progress.WriteSet) ||
+		s.progress.Former.GetEndGeneration() != progress.Former.GetEndGeneration()
 }
 
 // hasUnpredictableWrites reports whether nothing shows yet what the stream is for: it has declared no write set, and

@@ -88,7 +88,9 @@ func (p *publisher) planSources(next record) record {
 			isLagging = isNew || committedLagging.Contains(source.progress.Stream)
 		}
 		if isLagging {
-			lagging = append(lagging, source.describeState(0, false))
+			state := source.describeState(0, false)
+			state.WriteSet = sourcelag.GetWriteSetAt(state.WriteSet, state.Former, next.published)
+			lagging = append(lagging, state)
 		}
 	}
 	if isFinal {

@@ -66,7 +66,7 @@ func (t *sourceTracker) recordHead(response *genpinv1.SyncHeadResponse, read hea
 	t.hasBoundedWriteSet = false
 	for _, progress := range progresses {
 		source := t.takeOverSource(progress)
-		if source.progress == nil || !sourcelag.Includes(source.writeSet, progress.WriteSet) {
+		if source.isWidenedBy(progress) {
 			t.wideningHead = read.head
 		}
 		source.recordHead(progress, read, t.reads)
@@ -149,9 +149,7 @@ func (t *sourceTracker) takeOverSource(progress *genpinv1.SourceProgress) *follo
 // advance discards what concerns only generations below published, which must not decrease between calls.
 func (t *sourceTracker) advance(published uint64) {
 	for _, source := range t.sources {
-		if source.advance(published) {
-			t.table = nil
-		}
+		source.advance(published)
 	}
 	count := len(t.sources)
 	t.sources = slices.DeleteFunc(t.sources, func(source *followedSource) bool { return source.isDeletedAt(published) })

@@ -233,20 +233,27 @@ func TestWriteSetKeepsPublicationAtTheKnownHead(t *testing.T) {
 	}
 }
 
-// K1326
-func TestWriteSetNarrowsOnlyOnceThatIsPublished(t *testing.T) {
-	h := newSourceHarness()
-	getWriteSet := func() string {
-		return sourcelag.FormatWriteSet(h.outbox.sources.getTable(&h.outbox.freshness).Sources[0].WriteSet)
-	}
-	h.isShardStalled = true
+// K1326, K1680
+func TestGenerationIsJudgedByItsOwnWriteSetAlsoAfterARestart(t *testing.T) {
+	h := newLaggingSourceHarness(t)
+	earlier := h.head + 1
+	h.head += 4
+	h.crm.Former = &genpinv1.FormerWriteSet{WriteSet: h.crm.WriteSet, EndGeneration: h.head}
 	h.crm.WriteSet = &genpinv1.WriteSet{Documents: true}
-	h.runStep()
-	require.Equal(t, "nodes, documents", getWriteSet())
+	h.restartLeader()
+	h.isShardStalled, h.isIdle = true, true
+	h.runFor(2 * markerWaitTimeout)
+	checkWalk := func() error {
+		if err := h.announced.sources.decodeLagging().CheckRead(&sourcelag.ReadSet{Walk: &genpinv1.WalkQuery{}}, 1); err != nil {
+			return err
+		}
+		return nil
+	}
+	require.Equal(t, earlier, h.publishDurable(earlier))
+	require.Error(t, checkWalk())
 	require.Equal(t, h.head, h.describePublication(h.now).WideningGeneration)
-	h.isShardStalled = false
-	h.runStep()
-	require.Equal(t, "documents", getWriteSet())
+	require.Equal(t, h.head, h.publishDurable(h.head))
+	require.NoError(t, checkWalk())
 }
 
 // K1331

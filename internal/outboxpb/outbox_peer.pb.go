@@ -1792,8 +1792,10 @@ type StreamRecord struct {
 	// If is_narrowing is set, the next marker replaces write_set by narrowed_write_set.
 	IsNarrowing      bool         `protobuf:"varint,32,opt,name=is_narrowing,json=isNarrowing,proto3" json:"is_narrowing,omitempty"`
 	NarrowedWriteSet *v1.WriteSet `protobuf:"bytes,33,opt,name=narrowed_write_set,json=narrowedWriteSet,proto3" json:"narrowed_write_set,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Identifies the last declaration of write_set. It is 0 before format version 5.
+	DeclarationDigest uint64 `protobuf:"fixed64,34,opt,name=declaration_digest,json=declarationDigest,proto3" json:"declaration_digest,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StreamRecord) Reset() {
@@ -1971,6 +1973,13 @@ func (x *StreamRecord) GetNarrowedWriteSet() *v1.WriteSet {
 		return x.NarrowedWriteSet
 	}
 	return nil
+}
+
+func (x *StreamRecord) GetDeclarationDigest() uint64 {
+	if x != nil {
+		return x.DeclarationDigest
+	}
+	return 0
 }
 
 type PartitionSnapshot struct {
@@ -2451,7 +2460,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\n" +
 	"StagedPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xfa\x06\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa9\a\n" +
 	"\fStreamRecord\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12#\n" +
@@ -2476,7 +2485,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\fmarker_epoch\x18\x1e \x01(\x04R\vmarkerEpoch\x12%\n" +
 	"\x0emapping_digest\x18\x1f \x01(\x06R\rmappingDigest\x12!\n" +
 	"\fis_narrowing\x18  \x01(\bR\visNarrowing\x12A\n" +
-	"\x12narrowed_write_set\x18! \x01(\v2\x13.genpin.v1.WriteSetR\x10narrowedWriteSet\"\x8f\x04\n" +
+	"\x12narrowed_write_set\x18! \x01(\v2\x13.genpin.v1.WriteSetR\x10narrowedWriteSet\x12-\n" +
+	"\x12declaration_digest\x18\" \x01(\x06R\x11declarationDigest\"\x8f\x04\n" +
 	"\x11PartitionSnapshot\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12*\n" +

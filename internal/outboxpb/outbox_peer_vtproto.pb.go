@@ -1727,6 +1727,14 @@ func (m *StreamRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeclarationDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DeclarationDigest))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x91
+	}
 	if m.NarrowedWriteSet != nil {
 		size, err := m.NarrowedWriteSet.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2941,6 +2949,9 @@ func (m *StreamRecord) SizeVT() (n int) {
 	if m.NarrowedWriteSet != nil {
 		l = m.NarrowedWriteSet.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DeclarationDigest != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7684,6 +7695,16 @@ func (m *StreamRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclarationDigest", wireType)
+			}
+			m.DeclarationDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeclarationDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13258,6 +13279,16 @@ func (m *StreamRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeclarationDigest", wireType)
+			}
+			m.DeclarationDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DeclarationDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -16,17 +17,36 @@ import (
 
 // NormalizeWriteSet returns a write set with the content of declared, whose names may be in any order.
 func NormalizeWriteSet(declared *genpinv1.WriteSet) *genpinv1.WriteSet {
-	writeSet := &genpinv1.WriteSet{
+	writeSet := SortWriteSet(declared)
+	if writeSet.SizeVT() > limits.MaxWriteSetBytes {
+		return nil
+	}
+	return writeSet
+}
+
+// SortWriteSet is NormalizeWriteSet without the limit on the size.
+func SortWriteSet(declared *genpinv1.WriteSet) *genpinv1.WriteSet {
+	return &genpinv1.WriteSet{
 		FeatureGroups: slices.Compact(slices.Sorted(slices.Values(declared.FeatureGroups))),
 		EdgeTypes:     slices.Compact(slices.Sorted(slices.Values(declared.EdgeTypes))),
 		UniqueKeys:    slices.Compact(slices.Sorted(slices.Values(declared.UniqueKeys))),
 		Nodes:         declared.Nodes,
 		Documents:     declared.Documents,
 	}
-	if writeSet.SizeVT() > limits.MaxWriteSetBytes {
-		return nil
+}
+
+// ComputeDigest identifies the content of declared, whatever its size and the order of its names.
+func ComputeDigest(declared *genpinv1.WriteSet) uint64 {
+	encoded, _ := SortWriteSet(declared).MarshalVT() // MarshalVT cannot fail for this message.
+	return xxhash.Sum64(encoded)
+}
+
+// GetWriteSetAt returns the data for which a stream with writeSet and former, which may be nil, counts at generation.
+func GetWriteSetAt(writeSet *genpinv1.WriteSet, former *genpinv1.FormerWriteSet, generation uint64) *genpinv1.WriteSet {
+	if generation >= former.GetEndGeneration() {
+		return writeSet
 	}
-	return writeSet
+	return Union(writeSet, former.WriteSet)
 }
 
 // Includes reports whether writeSet has all data of other.

@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 const (
@@ -118,5 +119,29 @@ func TestTableMovesToAnotherCaptureOnlyAfterItHasLeftTheFirst(t *testing.T) {
 		return err == nil && slices.Equal(stream.WriteSet.GetFeatureGroups(), []string{"risk"})
 	})
 	c.startCapture(successorMapping).waitForSource()
+	assert.NotNil(t, c.readFeatures("r-1"))
+}
+
+// K1685
+func TestCopyStopsForASuccessorThatIsOpenedMeanwhile(t *testing.T) {
+	c := startScores(t, scoresMapping)
+	c.stop()
+	c.executeSQL("CREATE TABLE ranks (id int PRIMARY KEY, score float8); INSERT INTO ranks VALUES (1, 5)")
+	first := c.startCapture(scoresMapping + strings.Replace(ranksMapping, "risk", "rank", 1))
+	first.waitForSource()
+	first.stop()
+	transaction, err := c.connect().Begin(t.Context())
+	require.NoError(t, err)
+	_, err = transaction.Exec(t.Context(), "SELECT pg_current_xact_id()")
+	require.NoError(t, err)
+	copyCount := c.countCopies()
+	predecessor := c.startCapture(scoresMapping)
+	c.waitUntil("the copy waits for the transaction", func() bool { return c.countCopies() > copyCount })
+	producer, err := c.client.OpenProducer(t.Context(), "application", client.FollowSource(), client.MaxSourceLag(limits.MaxSourceLag),
+		client.DeclareWriteSet(&genpinv1.WriteSet{FeatureGroups: []string{"rank"}}))
+	require.NoError(t, err)
+	producer.Close()
+	require.NoError(t, transaction.Commit(t.Context()))
+	predecessor.requireFailure(`stream "application" may have taken it over`)
 	assert.NotNil(t, c.readFeatures("r-1"))
 }

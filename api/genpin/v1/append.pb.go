@@ -1856,17 +1856,19 @@ type OpenStreamRequest struct {
 	// publication is not source lag.
 	MaxSourceLag *durationpb.Duration `protobuf:"bytes,8,opt,name=max_source_lag,json=maxSourceLag,proto3" json:"max_source_lag,omitempty"`
 	// With follows_source: the stream's write set, so that reads depend on the stream before its first write. Absent keeps it.
-	// Data that it adds counts at once, and makes the lag unknown until the next source_marker. Data that it leaves out counts
-	// until that marker, so delete its items first. In either case, the outbox adds whatever the stream writes from now on, and
+	// A changed one makes the lag unknown until the next source_marker. Data that it adds counts at once, and data that it leaves
+	// out until that marker, so delete its items first. In either case, the outbox adds whatever the stream writes from now on, and
 	// erase_entity adds all data. Without a declaration, a stream counts for the staleness of every read until it has written
 	// something and reported a marker. One that had events before it followed a source, or followed one before format
 	// version 4, counts as writing all data.
 	WriteSet *WriteSet `protobuf:"bytes,9,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
-	// With follows_source: a digest of how the producer derives items from its source. If it differs from the previous one, and
-	// neither is 0, the earlier markers say nothing about the new items, so the lag is unknown until the next source_marker.
+	// With follows_source: a digest of how the producer derives items from its source. If it is not 0 and differs from the
+	// previous one, the earlier markers say nothing about the new items, so the lag is unknown until the next source_marker.
 	MappingDigest uint64 `protobuf:"fixed64,10,opt,name=mapping_digest,json=mappingDigest,proto3" json:"mapping_digest,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Keeps the marker of a stream that has no mapping_digest yet.
+	IsMappingUnchanged bool `protobuf:"varint,11,opt,name=is_mapping_unchanged,json=isMappingUnchanged,proto3" json:"is_mapping_unchanged,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *OpenStreamRequest) Reset() {
@@ -1967,6 +1969,13 @@ func (x *OpenStreamRequest) GetMappingDigest() uint64 {
 		return x.MappingDigest
 	}
 	return 0
+}
+
+func (x *OpenStreamRequest) GetIsMappingUnchanged() bool {
+	if x != nil {
+		return x.IsMappingUnchanged
+	}
+	return false
 }
 
 type DeleteStreamRequest struct {
@@ -3286,7 +3295,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x04item\x18\x02 \x01(\v2\x0f.genpin.v1.ItemR\x04item\x12\x10\n" +
 	"\x03row\x18\x03 \x01(\tR\x03row\x12\x16\n" +
 	"\x06column\x18\x04 \x01(\tR\x06column\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\"\xb4\x03\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\"\xe6\x03\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
@@ -3299,7 +3308,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0emax_source_lag\x18\b \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\t \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12%\n" +
 	"\x0emapping_digest\x18\n" +
-	" \x01(\x06R\rmappingDigest\"C\n" +
+	" \x01(\x06R\rmappingDigest\x120\n" +
+	"\x14is_mapping_unchanged\x18\v \x01(\bR\x12isMappingUnchanged\"C\n" +
 	"\x13DeleteStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +

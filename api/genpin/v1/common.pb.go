@@ -1561,6 +1561,59 @@ func (x *WriteSet) GetUniqueKeys() []string {
 	return nil
 }
 
+// FormerWriteSet is the data for which a stream also counts at the generations below end_generation.
+type FormerWriteSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	WriteSet      *WriteSet              `protobuf:"bytes,1,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
+	EndGeneration uint64                 `protobuf:"varint,2,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FormerWriteSet) Reset() {
+	*x = FormerWriteSet{}
+	mi := &file_genpin_v1_common_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FormerWriteSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FormerWriteSet) ProtoMessage() {}
+
+func (x *FormerWriteSet) ProtoReflect() protoreflect.Message {
+	mi := &file_genpin_v1_common_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FormerWriteSet.ProtoReflect.Descriptor instead.
+func (*FormerWriteSet) Descriptor() ([]byte, []int) {
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *FormerWriteSet) GetWriteSet() *WriteSet {
+	if x != nil {
+		return x.WriteSet
+	}
+	return nil
+}
+
+func (x *FormerWriteSet) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
+	}
+	return 0
+}
+
 // SourceState describes a stream that follows a source.
 type SourceState struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1576,14 +1629,16 @@ type SourceState struct {
 	// As in SourceProgress.
 	MarkerEpoch uint64 `protobuf:"varint,7,opt,name=marker_epoch,json=markerEpoch,proto3" json:"marker_epoch,omitempty"`
 	// In a list of lagging streams that would be too long: the number of other streams whose data write_set also has.
-	MergedCount   uint32 `protobuf:"varint,8,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
+	MergedCount uint32 `protobuf:"varint,8,opt,name=merged_count,json=mergedCount,proto3" json:"merged_count,omitempty"`
+	// As in SourceProgress.
+	Former        *FormerWriteSet `protobuf:"bytes,9,opt,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SourceState) Reset() {
 	*x = SourceState{}
-	mi := &file_genpin_v1_common_proto_msgTypes[19]
+	mi := &file_genpin_v1_common_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1650,7 @@ func (x *SourceState) String() string {
 func (*SourceState) ProtoMessage() {}
 
 func (x *SourceState) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[19]
+	mi := &file_genpin_v1_common_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1663,7 @@ func (x *SourceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceState.ProtoReflect.Descriptor instead.
 func (*SourceState) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{19}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SourceState) GetStream() string {
@@ -1667,6 +1722,13 @@ func (x *SourceState) GetMergedCount() uint32 {
 	return 0
 }
 
+func (x *SourceState) GetFormer() *FormerWriteSet {
+	if x != nil {
+		return x.Former
+	}
+	return nil
+}
+
 type SourceList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Ascending by stream.
@@ -1677,7 +1739,7 @@ type SourceList struct {
 
 func (x *SourceList) Reset() {
 	*x = SourceList{}
-	mi := &file_genpin_v1_common_proto_msgTypes[20]
+	mi := &file_genpin_v1_common_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1751,7 @@ func (x *SourceList) String() string {
 func (*SourceList) ProtoMessage() {}
 
 func (x *SourceList) ProtoReflect() protoreflect.Message {
-	mi := &file_genpin_v1_common_proto_msgTypes[20]
+	mi := &file_genpin_v1_common_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1764,7 @@ func (x *SourceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceList.ProtoReflect.Descriptor instead.
 func (*SourceList) Descriptor() ([]byte, []int) {
-	return file_genpin_v1_common_proto_rawDescGZIP(), []int{20}
+	return file_genpin_v1_common_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SourceList) GetSources() []*SourceState {
@@ -1827,7 +1889,10 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x01(\bR\x05nodes\x12\x1c\n" +
 	"\tdocuments\x18\x04 \x01(\bR\tdocuments\x12\x1f\n" +
 	"\vunique_keys\x18\b \x03(\tR\n" +
-	"uniqueKeys\"\xc2\x02\n" +
+	"uniqueKeys\"i\n" +
+	"\x0eFormerWriteSet\x120\n" +
+	"\twrite_set\x18\x01 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12%\n" +
+	"\x0eend_generation\x18\x02 \x01(\x04R\rendGeneration\"\xf5\x02\n" +
 	"\vSourceState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12?\n" +
@@ -1837,7 +1902,8 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\n" +
 	"is_lagging\x18\x06 \x01(\bR\tisLagging\x12!\n" +
 	"\fmarker_epoch\x18\a \x01(\x04R\vmarkerEpoch\x12!\n" +
-	"\fmerged_count\x18\b \x01(\rR\vmergedCount\">\n" +
+	"\fmerged_count\x18\b \x01(\rR\vmergedCount\x121\n" +
+	"\x06former\x18\t \x01(\v2\x19.genpin.v1.FormerWriteSetR\x06former\">\n" +
 	"\n" +
 	"SourceList\x120\n" +
 	"\asources\x18\x01 \x03(\v2\x16.genpin.v1.SourceStateR\asources*V\n" +
@@ -1872,7 +1938,7 @@ func file_genpin_v1_common_proto_rawDescGZIP() []byte {
 }
 
 var file_genpin_v1_common_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_genpin_v1_common_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_genpin_v1_common_proto_goTypes = []any{
 	(Store)(0),                    // 0: genpin.v1.Store
 	(ColumnType)(0),               // 1: genpin.v1.ColumnType
@@ -1896,13 +1962,14 @@ var file_genpin_v1_common_proto_goTypes = []any{
 	(*GetSchemaRequest)(nil),      // 19: genpin.v1.GetSchemaRequest
 	(*PublicationBlocker)(nil),    // 20: genpin.v1.PublicationBlocker
 	(*WriteSet)(nil),              // 21: genpin.v1.WriteSet
-	(*SourceState)(nil),           // 22: genpin.v1.SourceState
-	(*SourceList)(nil),            // 23: genpin.v1.SourceList
-	nil,                           // 24: genpin.v1.Error.MetadataEntry
-	(*durationpb.Duration)(nil),   // 25: google.protobuf.Duration
+	(*FormerWriteSet)(nil),        // 22: genpin.v1.FormerWriteSet
+	(*SourceState)(nil),           // 23: genpin.v1.SourceState
+	(*SourceList)(nil),            // 24: genpin.v1.SourceList
+	nil,                           // 25: genpin.v1.Error.MetadataEntry
+	(*durationpb.Duration)(nil),   // 26: google.protobuf.Duration
 }
 var file_genpin_v1_common_proto_depIdxs = []int32{
-	24, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
+	25, // 0: genpin.v1.Error.metadata:type_name -> genpin.v1.Error.MetadataEntry
 	11, // 1: genpin.v1.Schema.feature_groups:type_name -> genpin.v1.FeatureGroupSchema
 	14, // 2: genpin.v1.Schema.documents:type_name -> genpin.v1.DocumentSchema
 	10, // 3: genpin.v1.Schema.filter_restrictions:type_name -> genpin.v1.FilterRestriction
@@ -1921,15 +1988,17 @@ var file_genpin_v1_common_proto_depIdxs = []int32{
 	16, // 16: genpin.v1.VectorSchema.recall_changes:type_name -> genpin.v1.RecallChange
 	18, // 17: genpin.v1.DropFromSchemaRequest.columns:type_name -> genpin.v1.ColumnReference
 	0,  // 18: genpin.v1.PublicationBlocker.store:type_name -> genpin.v1.Store
-	25, // 19: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
-	21, // 20: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
-	25, // 21: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
-	22, // 22: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	21, // 19: genpin.v1.FormerWriteSet.write_set:type_name -> genpin.v1.WriteSet
+	26, // 20: genpin.v1.SourceState.max_source_lag:type_name -> google.protobuf.Duration
+	21, // 21: genpin.v1.SourceState.write_set:type_name -> genpin.v1.WriteSet
+	26, // 22: genpin.v1.SourceState.lag:type_name -> google.protobuf.Duration
+	22, // 23: genpin.v1.SourceState.former:type_name -> genpin.v1.FormerWriteSet
+	23, // 24: genpin.v1.SourceList.sources:type_name -> genpin.v1.SourceState
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_common_proto_init() }
@@ -1944,7 +2013,7 @@ func file_genpin_v1_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_genpin_v1_common_proto_rawDesc), len(file_genpin_v1_common_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -885,7 +885,9 @@ type SourceProgress struct {
 	// The producer has declared write_set. Otherwise it has only what the stream has written so far.
 	IsWriteSetDeclared bool `protobuf:"varint,7,opt,name=is_write_set_declared,json=isWriteSetDeclared,proto3" json:"is_write_set_declared,omitempty"`
 	// The epoch of the stream that last discarded its marker, or 0. What was known of its lag holds only for one value.
-	MarkerEpoch   uint64 `protobuf:"varint,8,opt,name=marker_epoch,json=markerEpoch,proto3" json:"marker_epoch,omitempty"`
+	MarkerEpoch uint64 `protobuf:"varint,8,opt,name=marker_epoch,json=markerEpoch,proto3" json:"marker_epoch,omitempty"`
+	// Absent unless write_set has narrowed.
+	Former        *FormerWriteSet `protobuf:"bytes,9,opt,name=former,proto3" json:"former,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -967,6 +969,13 @@ func (x *SourceProgress) GetMarkerEpoch() uint64 {
 		return x.MarkerEpoch
 	}
 	return 0
+}
+
+func (x *SourceProgress) GetFormer() *FormerWriteSet {
+	if x != nil {
+		return x.Former
+	}
+	return nil
 }
 
 // CommitSpan is the run of generations that delivers one large staged transaction and no other event. The generations
@@ -1642,7 +1651,7 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xa7\x02\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xda\x02\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
@@ -1650,7 +1659,8 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\x0emax_source_lag\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x06 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
 	"\x15is_write_set_declared\x18\a \x01(\bR\x12isWriteSetDeclared\x12!\n" +
-	"\fmarker_epoch\x18\b \x01(\x04R\vmarkerEpochJ\x04\b\x04\x10\x05\"\x93\x01\n" +
+	"\fmarker_epoch\x18\b \x01(\x04R\vmarkerEpoch\x121\n" +
+	"\x06former\x18\t \x01(\v2\x19.genpin.v1.FormerWriteSetR\x06formerJ\x04\b\x04\x10\x05\"\x93\x01\n" +
 	"\n" +
 	"CommitSpan\x121\n" +
 	"\x14announced_generation\x18\x01 \x01(\x04R\x13announcedGeneration\x12)\n" +
@@ -1755,10 +1765,11 @@ var file_genpin_v1_outbox_proto_goTypes = []any{
 	(*Schema)(nil),                    // 21: genpin.v1.Schema
 	(*durationpb.Duration)(nil),       // 22: google.protobuf.Duration
 	(*WriteSet)(nil),                  // 23: genpin.v1.WriteSet
-	(*StreamState)(nil),               // 24: genpin.v1.StreamState
-	(*BackfillState)(nil),             // 25: genpin.v1.BackfillState
-	(*ErasureSchedule)(nil),           // 26: genpin.v1.ErasureSchedule
-	(*DropFromSchemaRequest)(nil),     // 27: genpin.v1.DropFromSchemaRequest
+	(*FormerWriteSet)(nil),            // 24: genpin.v1.FormerWriteSet
+	(*StreamState)(nil),               // 25: genpin.v1.StreamState
+	(*BackfillState)(nil),             // 26: genpin.v1.BackfillState
+	(*ErasureSchedule)(nil),           // 27: genpin.v1.ErasureSchedule
+	(*DropFromSchemaRequest)(nil),     // 28: genpin.v1.DropFromSchemaRequest
 }
 var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	19, // 0: genpin.v1.SubscribeRequest.store:type_name -> genpin.v1.Store
@@ -1776,31 +1787,32 @@ var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	20, // 12: genpin.v1.SyncHeadResponse.lineage:type_name -> genpin.v1.Epoch
 	22, // 13: genpin.v1.SourceProgress.max_source_lag:type_name -> google.protobuf.Duration
 	23, // 14: genpin.v1.SourceProgress.write_set:type_name -> genpin.v1.WriteSet
-	20, // 15: genpin.v1.RecordPublicationResponse.lineage:type_name -> genpin.v1.Epoch
-	17, // 16: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
-	24, // 17: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
-	25, // 18: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
-	18, // 19: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
-	26, // 20: genpin.v1.OutboxStatus.erasure_schedule:type_name -> genpin.v1.ErasureSchedule
-	0,  // 21: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 22: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	11, // 23: genpin.v1.OutboxService.RecordPublication:input_type -> genpin.v1.RecordPublicationRequest
-	21, // 24: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	27, // 25: genpin.v1.OutboxService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
-	13, // 26: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	15, // 27: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 28: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	8,  // 29: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	12, // 30: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
-	21, // 31: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	21, // 32: genpin.v1.OutboxService.DropFromSchema:output_type -> genpin.v1.Schema
-	14, // 33: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	16, // 34: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	28, // [28:35] is the sub-list for method output_type
-	21, // [21:28] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	24, // 15: genpin.v1.SourceProgress.former:type_name -> genpin.v1.FormerWriteSet
+	20, // 16: genpin.v1.RecordPublicationResponse.lineage:type_name -> genpin.v1.Epoch
+	17, // 17: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
+	25, // 18: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
+	26, // 19: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
+	18, // 20: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
+	27, // 21: genpin.v1.OutboxStatus.erasure_schedule:type_name -> genpin.v1.ErasureSchedule
+	0,  // 22: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 23: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	11, // 24: genpin.v1.OutboxService.RecordPublication:input_type -> genpin.v1.RecordPublicationRequest
+	21, // 25: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	28, // 26: genpin.v1.OutboxService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
+	13, // 27: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	15, // 28: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 29: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 30: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	12, // 31: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
+	21, // 32: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	21, // 33: genpin.v1.OutboxService.DropFromSchema:output_type -> genpin.v1.Schema
+	14, // 34: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	16, // 35: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	29, // [29:36] is the sub-list for method output_type
+	22, // [22:29] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }

@@ -1,11 +1,10 @@
 package mapping
 
 import (
-	"slices"
-
 	"github.com/cespare/xxhash/v2"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/sourcelag"
 )
 
 // GetWriteSet returns the data that the mappings of f can write. The outbox takes one with too many names for all data.
@@ -24,11 +23,7 @@ func (f *File) GetWriteSet() *genpinv1.WriteSet {
 		writeSet.Nodes = writeSet.Nodes || len(table.Nodes) > 0
 		writeSet.Documents = writeSet.Documents || len(table.Documents) > 0 || len(table.Vectors) > 0
 	}
-	for _, names := range []*[]string{&writeSet.FeatureGroups, &writeSet.EdgeTypes, &writeSet.UniqueKeys} {
-		slices.Sort(*names)
-		*names = slices.Compact(*names)
-	}
-	return writeSet
+	return sourcelag.SortWriteSet(writeSet)
 }
 
 // ComputeDigest returns OpenStreamRequest.mapping_digest, which ignores the order of the tables.

@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/bilmora/genpin/client"
 
 	"github.com/bilmora/genpin/internal/capture"
+	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
 // attempt is one connection to the source. It either makes one copy or follows the slot.
@@ -20,6 +22,8 @@ type attempt struct {
 	source *source
 	// slotName is set by fetchSlotName.
 	slotName string
+	// unmappedKeys has one key of each kind of data among the items that a copy removes from the mapping.
+	unmappedKeys []mapping.Key
 	// writer is nil until the stream is open.
 	writer *writer
 }
@@ -173,15 +177,20 @@ func (a *attempt) checkCluster(ctx context.Context, current *catalog) error {
 	if err := a.CheckSchema(ctx, current.listBindings()); err != nil {
 		return err
 	}
-	if _, err := current.newManifest(); err != nil {
+	next, err := current.newManifest()
+	if err != nil {
 		return err
 	}
 	encoded, err := a.FetchCheckpoint(ctx)
 	if err != nil {
 		return err
 	}
-	if _, err := decodeCheckpoint(encoded); err != nil {
+	saved, err := decodeCheckpoint(encoded)
+	if err != nil {
 		return fmt.Errorf("stream %q: %w; set another name in the mapping file", a.Mapping.Name, err)
 	}
+	a.IsMappingUnchanged = maps.EqualFunc(saved.manifest.tables, next.tables, func(first, second tableRecord) bool {
+		return first.Version.Definition == second.Version.Definition
+	})
 	return a.fetchSlotName(ctx)
 }

@@ -151,6 +151,9 @@ func (a *attempt) copyTables(ctx context.Context, p *plan, taken copySnapshot, l
 	if err := leftovers.DeleteLeftovers(ctx); err != nil {
 		return err
 	}
+	if err := a.checkSuccessors(ctx); err != nil {
+		return err
+	}
 	a.SetStatus("publishing the copy")
 	if err := a.writer.save(ctx); err != nil {
 		return err

@@ -22,18 +22,22 @@ func (a *attempt) listReplacedItems(ctx context.Context, p *plan) (*capture.Swee
 		SavedDigest:      a.takeReplacedDigest(p),
 	}
 	// Items that leave the mapping may have a successor, and those that it has not saved a predecessor.
-	hasUnmappedItem, hasForeignItem := false, false
+	hasForeignItem := false
+	unmappedData := &genpinv1.WriteSet{}
 	mapped, err := mapping.NewKeyMatcher(replacement.CopiedKeySpaces)
 	if err != nil {
 		return nil, err
 	}
 	replacement.CheckItem = func(key mapping.Key, isOwned bool) error {
-		hasUnmappedItem = hasUnmappedItem || !mapped.Contains(key)
+		if !mapped.Contains(key) && !sourcelag.ContainsEvent(unmappedData, key.NewDelete()) {
+			unmappedData = sourcelag.AddEvents(unmappedData, []*genpinv1.Event{key.NewDelete()})
+			a.unmappedKeys = append(a.unmappedKeys, key)
+		}
 		hasForeignItem = hasForeignItem || !isOwned
 		return nil
 	}
 	sweeper, err := a.NewSweeper(ctx, replacement)
-	if err != nil || !hasForeignItem && !hasUnmappedItem {
+	if err != nil || !hasForeignItem && len(a.unmappedKeys) == 0 {
 		return sweeper, err
 	}
 	others, err := a.listOtherWriters(ctx)
@@ -50,6 +54,26 @@ func (a *attempt) listReplacedItems(ctx context.Context, p *plan) (*capture.Swee
 		return nil
 	}
 	return a.NewSweeper(ctx, replacement)
+}
+
+// checkSuccessors fails if a stream that may have taken over the unmapped items was opened during the copy. Its producer
+// does not know the checkpoints of this package.
+func (a *attempt) checkSuccessors(ctx context.Context) error {
+	if len(a.unmappedKeys) == 0 || a.ReplaceExistingItems {
+		return nil
+	}
+	if err := a.writer.Flush(ctx); err != nil {
+		return err
+	}
+	others, err := a.listOtherWriters(ctx)
+	for _, other := range others {
+		for _, key := range a.unmappedKeys {
+			if err := other.checkItem(key, true, false); err != nil {
+				return err
+			}
+		}
+	}
+	return err
 }
 
 // otherWriter is another stream that follows a source.

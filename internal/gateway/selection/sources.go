@@ -47,6 +47,11 @@ func (s *followedSource) findFreshAt(generation uint64) time.Duration {
 	return s.records[count-1].freshAt
 }
 
+func (s *followedSource) isUsedBy(readSet *sourcelag.ReadSet, generation uint64) bool {
+	former := s.state.Former
+	return readSet.Overlaps(s.state.WriteSet) || generation < former.GetEndGeneration() && readSet.Overlaps(former.WriteSet)
+}
+
 func (s *followedSource) addRecord(added freshnessRecord, floor uint64) {
 	count := len(s.records)
 	switch {
@@ -146,7 +151,7 @@ func (t *sourceTable) findOldest(
 ) (oldest *followedSource, freshAt time.Duration) {
 	freshAt = math.MaxInt64
 	for _, source := range t.sources {
-		if candidate := source.findFreshAt(generation); candidate < freshAt && readSet.Overlaps(source.state.WriteSet) {
+		if candidate := source.findFreshAt(generation); candidate < freshAt && source.isUsedBy(readSet, generation) {
 			oldest = source
 			freshAt = candidate
 		}
@@ -166,7 +171,12 @@ func (t *sourceTable) listExceeding(generation uint64, bound, now time.Duration,
 	t.scratch = t.scratch[:0]
 	for _, source := range t.sources {
 		if freshAt := source.findFreshAt(generation); freshAt == Never || freshAt < now-bound {
-			t.scratch = append(t.scratch, source.state)
+			state := source.state
+			if generation < state.Former.GetEndGeneration() {
+				writeSet := sourcelag.GetWriteSetAt(state.WriteSet, state.Former, generation)
+				state = &genpinv1.SourceState{Stream: state.Stream, Status: state.Status, WriteSet: writeSet}
+			}
+			t.scratch = append(t.scratch, state)
 		}
 	}
 	if len(t.scratch) == 0 && lagging == nil {

@@ -217,3 +217,17 @@ func TestLeaseOfABoundedReadNamesALaggingStreamButPermitsItsData(t *testing.T) {
 	require.True(t, decoded.Contains("crm"))
 	require.Nil(t, decoded.CheckRead(contractRead, 30))
 }
+
+// K1683
+func TestEarlierGenerationHasTheFormerWriteSet(t *testing.T) {
+	const now = 111 * second
+	tracker := newTestTracker()
+	confirmSources(tracker, newPublication(30), now, newCRM(20*second))
+	narrowed := newCRM(0)
+	narrowed.Former = &genpinv1.FormerWriteSet{WriteSet: narrowed.WriteSet, EndGeneration: 31}
+	narrowed.WriteSet = &genpinv1.WriteSet{Nodes: true}
+	confirmSources(tracker, newPublication(31), now, narrowed)
+	require.Equal(t, now-20*second, tracker.findFreshAt(contractRead, 30))
+	require.NotNil(t, tracker.sources.listExceeding(30, 10*second, now, nil).CheckRead(contractRead, 30))
+	require.Equal(t, now, tracker.findFreshAt(contractRead, 31))
+}

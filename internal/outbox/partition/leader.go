@@ -112,7 +112,7 @@ func newNextEpoch(current *outboxpb.StreamRecord) *outboxpb.StreamRecord {
 		SourceMarker: current.SourceMarker, SourceStatus: current.SourceStatus, IsTemporary: current.IsTemporary,
 		MaxSourceLag: current.MaxSourceLag, WriteSet: current.WriteSet, IsWriteSetDeclared: current.IsWriteSetDeclared,
 		IsNarrowing: current.IsNarrowing, NarrowedWriteSet: current.NarrowedWriteSet,
-		MappingDigest: current.MappingDigest, MarkerEpoch: current.MarkerEpoch,
+		MappingDigest: current.MappingDigest, MarkerEpoch: current.MarkerEpoch, DeclarationDigest: current.DeclarationDigest,
 	}
 }
 

@@ -48,8 +48,15 @@ func (l *Leader) declareSource(
 	if formatVersion < format.V5 {
 		return nil
 	}
+	if request.WriteSet != nil {
+		// The write set also has what the stream has only written or deleted, for which no marker was reported.
+		digest := sourcelag.ComputeDigest(request.WriteSet)
+		hasNewItems = hasNewItems || record.DeclarationDigest != 0 && record.DeclarationDigest != digest
+		record.DeclarationDigest = digest
+	}
 	if request.MappingDigest != 0 {
-		hasNewItems = hasNewItems || record.MappingDigest != 0 && record.MappingDigest != request.MappingDigest
+		isUnchanged := request.MappingDigest == record.MappingDigest || record.MappingDigest == 0 && request.IsMappingUnchanged
+		hasNewItems = hasNewItems || !isUnchanged
 		record.MappingDigest = request.MappingDigest
 	}
 	if hasNewItems && record.SourceMarker != sourcelag.UnreportedMarker {

@@ -131,19 +131,27 @@ func TestMarkerHoldsOnlyForTheDeclarationThatReportedIt(t *testing.T) {
 		keepsMarker   bool
 	}{
 		{[]string{"plan"}, 0, false},
-		{[]string{"plan"}, 1, true},
+		{[]string{"plan"}, 1, false},
 		{[]string{"plan"}, 1, true},
 		{[]string{"plan"}, 2, false},
 		{[]string{"plan", "contract"}, 2, false},
-		{[]string{"contract"}, 0, true},
+		{[]string{"contract", "plan"}, 0, true},
+		// K1682: the stream has written the group, but has reported no marker for it.
+		{[]string{"contract", "plan", "written"}, 0, false},
 	} {
 		log.commitOpen(t, &genpinv1.OpenStreamRequest{
 			Stream: "crm", FollowsSource: true, WriteSet: &genpinv1.WriteSet{FeatureGroups: step.groups}, MappingDigest: step.mappingDigest,
 		})
 		require.Equal(t, step.keepsMarker, log.state.GetEnd().Sources[0].Marker != sourcelag.UnreportedMarker, step)
 		log.reportMarker(t, "crm")
+		log.deleteGroup(t, "crm", "written")
 	}
-	require.EqualValues(t, 5, log.state.GetEnd().Sources[0].MarkerEpoch)
+	require.EqualValues(t, 7, log.state.GetEnd().Sources[0].MarkerEpoch)
+
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "upgraded", FollowsSource: true})
+	log.reportMarker(t, "upgraded")
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "upgraded", FollowsSource: true, MappingDigest: 1, IsMappingUnchanged: true})
+	require.Zero(t, log.state.GetEnd().Sources[1].MarkerEpoch)
 }
 
 // K1336

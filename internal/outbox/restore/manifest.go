@@ -41,6 +41,7 @@ func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut
 				SourceMarker: record.SourceMarker, SourceStatus: record.SourceStatus, IsTemporary: record.IsTemporary,
 				MaxSourceLag: record.MaxSourceLag, WriteSet: record.WriteSet,
 				IsWriteSetDeclared: record.IsWriteSetDeclared, MappingDigest: record.MappingDigest, MarkerEpoch: record.MarkerEpoch,
+				DeclarationDigest: record.DeclarationDigest,
 			})
 		}
 		manifest.Partitions = append(manifest.Partitions, restored)

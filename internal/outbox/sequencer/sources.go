@@ -1,26 +1,68 @@
 package sequencer
 
 import (
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outboxpb"
+	"github.com/bilmora/genpin/internal/sourcelag"
 )
 
 // setSources replaces the followed streams of partition index with those of position.
 func (d *Draft) setSources(index int, position partition.Position) {
 	var all []*outboxpb.PartitionSource
+	var previous []*genpinv1.SourceProgress
 	for _, other := range d.Cut.Sources {
 		if int(other.Partition) != index {
 			all = append(all, other)
+		} else {
+			previous = other.Sources
 		}
 	}
 	if position.OldestSource != nil {
 		all = append(all, &outboxpb.PartitionSource{
-			Partition: uint32(index), Source: position.OldestSource, Sources: position.Sources,
+			Partition: uint32(index), Source: position.OldestSource, Sources: d.addFormerWriteSets(position.Sources, previous),
 		})
 	}
 	d.Cut.Sources = all
+}
+
+// addFormerWriteSets returns sources with the data that their write sets have lost, in this cut or in an earlier one. The
+// earlier generations keep its items, and can be read for as long as they are retained. Both lists ascend by stream.
+func (d *Draft) addFormerWriteSets(sources, previous []*genpinv1.SourceProgress) []*genpinv1.SourceProgress {
+	if d.Cut.FormatVersion < format.V5 {
+		return sources
+	}
+	completed := slices.Clone(sources)
+	formerBytes := 0
+	for index, source := range sources {
+		previousIndex, exists := slices.BinarySearchFunc(previous, source.Stream, func(other *genpinv1.SourceProgress, stream string) int {
+			return strings.Compare(other.Stream, stream)
+		})
+		if !exists {
+			continue
+		}
+		earlier := previous[previousIndex]
+		former := earlier.Former
+		if !sourcelag.Includes(source.WriteSet, earlier.WriteSet) {
+			former = &genpinv1.FormerWriteSet{WriteSet: sourcelag.GetWriteSetAt(earlier.WriteSet, former, 0), EndGeneration: d.Cut.Generation}
+		}
+		if former == nil {
+			continue
+		}
+		if formerBytes += former.WriteSet.SizeVT(); formerBytes > limits.MaxWriteSetBytesPerPartition {
+			former = &genpinv1.FormerWriteSet{EndGeneration: former.EndGeneration}
+		}
+		completed[index] = proto.CloneOf(source)
+		completed[index].Former = former
+	}
+	return completed
 }
 
 // FindOldestSource returns the stream with the lowest marker at cut, or nil if none follows a source.

@@ -284,8 +284,16 @@ class WriteSet(_message.Message):
     unique_keys: _containers.RepeatedScalarFieldContainer[str]
     def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., edge_types: _Optional[_Iterable[str]] = ..., nodes: bool = ..., documents: bool = ..., unique_keys: _Optional[_Iterable[str]] = ...) -> None: ...
 
+class FormerWriteSet(_message.Message):
+    __slots__ = ("write_set", "end_generation")
+    WRITE_SET_FIELD_NUMBER: _ClassVar[int]
+    END_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    write_set: WriteSet
+    end_generation: int
+    def __init__(self, write_set: _Optional[_Union[WriteSet, _Mapping]] = ..., end_generation: _Optional[int] = ...) -> None: ...
+
 class SourceState(_message.Message):
-    __slots__ = ("stream", "status", "max_source_lag", "write_set", "lag", "is_lagging", "marker_epoch", "merged_count")
+    __slots__ = ("stream", "status", "max_source_lag", "write_set", "lag", "is_lagging", "marker_epoch", "merged_count", "former")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     MAX_SOURCE_LAG_FIELD_NUMBER: _ClassVar[int]
@@ -294,6 +302,7 @@ class SourceState(_message.Message):
     IS_LAGGING_FIELD_NUMBER: _ClassVar[int]
     MARKER_EPOCH_FIELD_NUMBER: _ClassVar[int]
     MERGED_COUNT_FIELD_NUMBER: _ClassVar[int]
+    FORMER_FIELD_NUMBER: _ClassVar[int]
     stream: str
     status: str
     max_source_lag: _duration_pb2.Duration
@@ -302,7 +311,8 @@ class SourceState(_message.Message):
     is_lagging: bool
     marker_epoch: int
     merged_count: int
-    def __init__(self, stream: _Optional[str] = ..., status: _Optional[str] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[WriteSet, _Mapping]] = ..., lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., is_lagging: bool = ..., marker_epoch: _Optional[int] = ..., merged_count: _Optional[int] = ...) -> None: ...
+    former: FormerWriteSet
+    def __init__(self, stream: _Optional[str] = ..., status: _Optional[str] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[WriteSet, _Mapping]] = ..., lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., is_lagging: bool = ..., marker_epoch: _Optional[int] = ..., merged_count: _Optional[int] = ..., former: _Optional[_Union[FormerWriteSet, _Mapping]] = ...) -> None: ...
 
 class SourceList(_message.Message):
     __slots__ = ("sources",)
