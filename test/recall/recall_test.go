@@ -33,6 +33,7 @@ const (
 	topicCount         = 64
 	measuredQueryCount = 400
 	appendBatchSize    = 500
+	quickQueryCount    = 64
 	repairTimeout      = 10 * time.Minute
 )
 
@@ -205,6 +206,8 @@ func (r *recallTest) waitForRepair(phase string) *genpinv1.IndexEntry {
 		index = status.Indexes[0]
 		calibration := index.Entry.Calibration
 		isCalibrated := calibration.GetGeneration() >= newest.Generation && len(calibration.GetMeasurements()) >= 3
+		// A quick calibration has too few queries to tell 0.94 from the target, so a whole one is due after it.
+		isCalibrated = isCalibrated && calibration.Measurements[0].QueryCount > quickQueryCount
 		// These are the conditions under which the cluster trains again.
 		isFit := calibration.GetNewRowShare() < 0.5 && 2*calibration.GetRowCount() > index.Entry.Active.GetRowCount()
 		if isCalibrated && isFit && index.Activity == "" && index.Entry.Staged == nil {
