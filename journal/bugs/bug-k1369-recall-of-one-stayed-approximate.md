@@ -6,8 +6,10 @@
 
 **Cause.** The ranking came from the index manifest alone, which follows the schema only at the controller's next step.
 
-**Fix.** A search is exact if the schema of its generation asks for more than the calibration's target. This applies [from format version 5 on](../search-rules-by-generation.md).
+**Fix.** [From format version 5 on](../search-rules-by-generation.md), a search looks up the recall of its generation's schema. Each calibration also has the efforts for three higher targets, which miss a half, a fifth and a tenth as much. The search takes the first that suffices, and is exact if none does.
 
-**Cost.** After a raise, searches cost as much as exact ones until the next calibration ends. That begins at the controller's next step, so it waits for a training that is under way. A raise on busy hosts can therefore cause `OVERLOADED`; that was not measured. Each search also looks up its generation's recall.
+The first attempt made every search exact after any raise. By reading, busy hosts would then be overloaded, and refuse the calibration that ends this. Hence the higher targets, which need no further searches. A host also no longer refuses the controller's searches for overload; no test covers that.
 
-**Test.** `TestSearchIsExactUnlessTheCalibrationCoversIt`.
+**Cost.** After a raise beyond those targets, such as from 0.5 to 0.99, searches cost as much as exact ones until the next calibration ends. So do those of a class with too small a sample for the higher target. Choosing the ranking takes 35 to 41 ns instead of 16 to 21 ns, for each search and host.
+
+**Tests.** `TestSearchIsExactUnlessTheCalibrationCoversIt`, `TestRaisedRecallGetsAMeasuredEffortOrNone`.

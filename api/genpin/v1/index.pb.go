@@ -539,7 +539,10 @@ type Calibration struct {
 	Generation   uint64               `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	Measurements []*RecallMeasurement `protobuf:"bytes,6,rep,name=measurements,proto3" json:"measurements,omitempty"`
 	// One for each class of sampled searches that this calibration or an earlier one has measured, under any definition.
-	ClassEfforts  []*ClassEffort `protobuf:"bytes,10,rep,name=class_efforts,json=classEfforts,proto3" json:"class_efforts,omitempty"`
+	ClassEfforts []*ClassEffort `protobuf:"bytes,10,rep,name=class_efforts,json=classEfforts,proto3" json:"class_efforts,omitempty"`
+	// The efforts that the same measurement gives for some higher targets, ascending. They serve a raised recall until the
+	// next calibration. Each has only target_recall, effort and filtered_effort.
+	HigherTargets []*Calibration `protobuf:"bytes,11,rep,name=higher_targets,json=higherTargets,proto3" json:"higher_targets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -640,6 +643,13 @@ func (x *Calibration) GetMeasurements() []*RecallMeasurement {
 func (x *Calibration) GetClassEfforts() []*ClassEffort {
 	if x != nil {
 		return x.ClassEfforts
+	}
+	return nil
+}
+
+func (x *Calibration) GetHigherTargets() []*Calibration {
+	if x != nil {
+		return x.HigherTargets
 	}
 	return nil
 }
@@ -1319,7 +1329,7 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"\vchunk_count\x18\x02 \x01(\rR\n" +
 	"chunkCount\x12\x1b\n" +
 	"\trow_count\x18\x03 \x01(\x04R\browCount\x12-\n" +
-	"\x12trained_generation\x18\x04 \x01(\x04R\x11trainedGeneration\"\xa8\x03\n" +
+	"\x12trained_generation\x18\x04 \x01(\x04R\x11trainedGeneration\"\xe7\x03\n" +
 	"\vCalibration\x12#\n" +
 	"\rtarget_recall\x18\x01 \x01(\x01R\ftargetRecall\x12\x16\n" +
 	"\x06effort\x18\x02 \x01(\rR\x06effort\x12'\n" +
@@ -1333,7 +1343,8 @@ const file_genpin_v1_index_proto_rawDesc = "" +
 	"generation\x12@\n" +
 	"\fmeasurements\x18\x06 \x03(\v2\x1c.genpin.v1.RecallMeasurementR\fmeasurements\x12;\n" +
 	"\rclass_efforts\x18\n" +
-	" \x03(\v2\x16.genpin.v1.ClassEffortR\fclassEfforts\"\xa3\x01\n" +
+	" \x03(\v2\x16.genpin.v1.ClassEffortR\fclassEfforts\x12=\n" +
+	"\x0ehigher_targets\x18\v \x03(\v2\x16.genpin.v1.CalibrationR\rhigherTargets\"\xa3\x01\n" +
 	"\vClassEffort\x126\n" +
 	"\vquery_class\x18\x01 \x01(\x0e2\x15.genpin.v1.QueryClassR\n" +
 	"queryClass\x12\x16\n" +
@@ -1457,28 +1468,29 @@ var file_genpin_v1_index_proto_depIdxs = []int32{
 	8,  // 7: genpin.v1.IndexEntry.calibration:type_name -> genpin.v1.Calibration
 	10, // 8: genpin.v1.Calibration.measurements:type_name -> genpin.v1.RecallMeasurement
 	9,  // 9: genpin.v1.Calibration.class_efforts:type_name -> genpin.v1.ClassEffort
-	1,  // 10: genpin.v1.ClassEffort.query_class:type_name -> genpin.v1.QueryClass
-	1,  // 11: genpin.v1.RecallMeasurement.query_class:type_name -> genpin.v1.QueryClass
-	6,  // 12: genpin.v1.GetIndexStateRequest.take_queries_of:type_name -> genpin.v1.IndexEntry
-	18, // 13: genpin.v1.IndexHostState.sampled_queries:type_name -> genpin.v1.SearchQuery
-	14, // 14: genpin.v1.IndexHostState.indexes:type_name -> genpin.v1.IndexStatus
-	13, // 15: genpin.v1.IndexHostState.row_counts:type_name -> genpin.v1.ShardRowCount
-	0,  // 16: genpin.v1.ShardRowCount.kind:type_name -> genpin.v1.IndexKind
-	6,  // 17: genpin.v1.IndexStatus.entry:type_name -> genpin.v1.IndexEntry
-	0,  // 18: genpin.v1.SampleRowsRequest.kind:type_name -> genpin.v1.IndexKind
-	17, // 19: genpin.v1.SampleRowsResponse.rows:type_name -> genpin.v1.SampledRow
-	19, // 20: genpin.v1.SampledRow.document:type_name -> genpin.v1.StoredDocument
-	2,  // 21: genpin.v1.IndexLogService.AppendIndexRows:input_type -> genpin.v1.AppendIndexRowsRequest
-	11, // 22: genpin.v1.IndexService.GetIndexState:input_type -> genpin.v1.GetIndexStateRequest
-	15, // 23: genpin.v1.IndexService.SampleRows:input_type -> genpin.v1.SampleRowsRequest
-	3,  // 24: genpin.v1.IndexLogService.AppendIndexRows:output_type -> genpin.v1.AppendIndexRowsResponse
-	12, // 25: genpin.v1.IndexService.GetIndexState:output_type -> genpin.v1.IndexHostState
-	16, // 26: genpin.v1.IndexService.SampleRows:output_type -> genpin.v1.SampleRowsResponse
-	24, // [24:27] is the sub-list for method output_type
-	21, // [21:24] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	8,  // 10: genpin.v1.Calibration.higher_targets:type_name -> genpin.v1.Calibration
+	1,  // 11: genpin.v1.ClassEffort.query_class:type_name -> genpin.v1.QueryClass
+	1,  // 12: genpin.v1.RecallMeasurement.query_class:type_name -> genpin.v1.QueryClass
+	6,  // 13: genpin.v1.GetIndexStateRequest.take_queries_of:type_name -> genpin.v1.IndexEntry
+	18, // 14: genpin.v1.IndexHostState.sampled_queries:type_name -> genpin.v1.SearchQuery
+	14, // 15: genpin.v1.IndexHostState.indexes:type_name -> genpin.v1.IndexStatus
+	13, // 16: genpin.v1.IndexHostState.row_counts:type_name -> genpin.v1.ShardRowCount
+	0,  // 17: genpin.v1.ShardRowCount.kind:type_name -> genpin.v1.IndexKind
+	6,  // 18: genpin.v1.IndexStatus.entry:type_name -> genpin.v1.IndexEntry
+	0,  // 19: genpin.v1.SampleRowsRequest.kind:type_name -> genpin.v1.IndexKind
+	17, // 20: genpin.v1.SampleRowsResponse.rows:type_name -> genpin.v1.SampledRow
+	19, // 21: genpin.v1.SampledRow.document:type_name -> genpin.v1.StoredDocument
+	2,  // 22: genpin.v1.IndexLogService.AppendIndexRows:input_type -> genpin.v1.AppendIndexRowsRequest
+	11, // 23: genpin.v1.IndexService.GetIndexState:input_type -> genpin.v1.GetIndexStateRequest
+	15, // 24: genpin.v1.IndexService.SampleRows:input_type -> genpin.v1.SampleRowsRequest
+	3,  // 25: genpin.v1.IndexLogService.AppendIndexRows:output_type -> genpin.v1.AppendIndexRowsResponse
+	12, // 26: genpin.v1.IndexService.GetIndexState:output_type -> genpin.v1.IndexHostState
+	16, // 27: genpin.v1.IndexService.SampleRows:output_type -> genpin.v1.SampleRowsResponse
+	25, // [25:28] is the sub-list for method output_type
+	22, // [22:25] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_index_proto_init() }

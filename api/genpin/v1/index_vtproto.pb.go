@@ -396,6 +396,18 @@ func (m *Calibration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HigherTargets) > 0 {
+		for iNdEx := len(m.HigherTargets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.HigherTargets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x5a
+		}
+	}
 	if len(m.ClassEfforts) > 0 {
 		for iNdEx := len(m.ClassEfforts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ClassEfforts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1193,6 +1205,12 @@ func (m *Calibration) SizeVT() (n int) {
 	}
 	if len(m.ClassEfforts) > 0 {
 		for _, e := range m.ClassEfforts {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HigherTargets) > 0 {
+		for _, e := range m.HigherTargets {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2463,6 +2481,40 @@ func (m *Calibration) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClassEfforts = append(m.ClassEfforts, &ClassEffort{})
 			if err := m.ClassEfforts[len(m.ClassEfforts)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HigherTargets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HigherTargets = append(m.HigherTargets, &Calibration{})
+			if err := m.HigherTargets[len(m.HigherTargets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4871,6 +4923,40 @@ func (m *Calibration) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClassEfforts = append(m.ClassEfforts, &ClassEffort{})
 			if err := m.ClassEfforts[len(m.ClassEfforts)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HigherTargets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HigherTargets = append(m.HigherTargets, &Calibration{})
+			if err := m.HigherTargets[len(m.HigherTargets)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

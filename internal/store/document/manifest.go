@@ -168,8 +168,13 @@ func (s *Store) findRanking(request *genpinv1.SearchQuery) (ranking, error) {
 	if trial := request.Trial; trial != nil {
 		definitionID = trial.DefinitionId
 		effort = int(trial.Effort)
-	} else if definitionID != 0 && !request.IsBeforeFormat_5 && !s.isCalibratedFor(request, entry.Calibration) {
-		return ranking{}, nil
+	} else if definitionID != 0 && !request.IsBeforeFormat_5 {
+		// The manifest follows the schema only after the next calibration, and none sees a search that is too large to sample.
+		target := definition.FindTarget(entry.Calibration, s.findRecall(request.VectorName, request.Generation))
+		if target == nil || definition.CountFilterBytes(request) > definition.MaxSampledFilterBytes {
+			return ranking{}, nil
+		}
+		effort = definition.GetEffort(target, hasFilter(request))
 	}
 	if request.Exact || definitionID == 0 {
 		return ranking{}, nil
@@ -185,13 +190,6 @@ func (s *Store) findRanking(request *genpinv1.SearchQuery) (ranking, error) {
 		return ranking{}, newBuildingError(request.Generation)
 	}
 	return ranking{approximate, min(effort, vector.MaxEffort)}, nil
-}
-
-// isCalibratedFor reports whether calibration vouches for the recall that the schema of its generation asks of request.
-// The manifest follows the schema only after the next calibration, and no calibration sees a search that is too large to sample.
-func (s *Store) isCalibratedFor(request *genpinv1.SearchQuery, calibration *genpinv1.Calibration) bool {
-	return s.findRecall(request.VectorName, request.Generation) <= calibration.GetTargetRecall() &&
-		definition.CountFilterBytes(request) <= definition.MaxSampledFilterBytes
 }
 
 // findStatistics is findRanking for a query with a text. It returns nil until the first statistics are active.

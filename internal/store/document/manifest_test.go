@@ -16,7 +16,7 @@ func TestSearchIsExactUnlessTheCalibrationCoversIt(t *testing.T) {
 		Dimension: testSchema.Dimension, Metric: testSchema.Metric, Recall: 0.9,
 		RecallChanges: []*genpinv1.RecallChange{
 			{FirstGeneration: 1, Recall: 0.9}, {FirstGeneration: 3, Recall: 1}, {FirstGeneration: 4, Recall: 0.99},
-			{FirstGeneration: 5, Recall: 0.5}, {FirstGeneration: 6, Recall: 0.9},
+			{FirstGeneration: 5, Recall: 0.5}, {FirstGeneration: 6, Recall: 0.95},
 		},
 	})
 	build := &definitionBuild{}
@@ -25,7 +25,7 @@ func TestSearchIsExactUnlessTheCalibrationCoversIt(t *testing.T) {
 		generation: 2, builds: map[uint64]*definitionBuild{1: build},
 		manifest: &genpinv1.IndexManifest{Entries: []*genpinv1.IndexEntry{{
 			Kind: genpinv1.IndexKind_INDEX_KIND_VECTOR, Active: &genpinv1.DefinitionReference{Id: 1},
-			Calibration: &genpinv1.Calibration{TargetRecall: 0.9},
+			Calibration: &genpinv1.Calibration{TargetRecall: 0.9, HigherTargets: []*genpinv1.Calibration{{TargetRecall: 0.98, Effort: 7}}},
 		}}},
 	}})
 	defer store.manifests.Store(nil)
@@ -39,6 +39,9 @@ func TestSearchIsExactUnlessTheCalibrationCoversIt(t *testing.T) {
 		require.False(t, isExact(&genpinv1.SearchQuery{Generation: generation, IsBeforeFormat_5: true}), generation)
 		require.False(t, isExact(&genpinv1.SearchQuery{Generation: generation, Trial: &genpinv1.SearchTrial{DefinitionId: 1}}), generation)
 	}
+	raised, err := store.findRanking(&genpinv1.SearchQuery{Generation: 6})
+	require.NoError(t, err)
+	require.Equal(t, 7, raised.effort)
 	for _, size := range []int{definition.MaxSampledFilterBytes / 2, definition.MaxSampledFilterBytes + 1} {
 		values := []string{strings.Repeat("a", size)}
 		for _, request := range []*genpinv1.SearchQuery{

@@ -142,7 +142,9 @@ func (c *readStream) dispatchBatch(batch *readBatch) {
 		c.batchCount.Add(-1)
 		c.searchCount.Add(-searchCount)
 	}
-	if batchTotal > MaxConcurrentBatches || searchTotal > maxConcurrentSearches {
+	// The index controller sends a few batches at a time, and its calibration may be what ends the overload.
+	isTrial := searchCount > 0 && batch.searches[0].Trial != nil
+	if !isTrial && (batchTotal > MaxConcurrentBatches || searchTotal > maxConcurrentSearches) {
 		releaseCapacity()
 		c.sendResponse(batch, apierror.New(apierror.Overloaded, "replica %s has %d batches and %d searches in progress", c.node.Name, batchTotal, searchTotal))
 		return

@@ -114,6 +114,7 @@ func (c *controller) calibrate(
 		chooseEfforts = definition.CheckCalibration
 	}
 	calibration := chooseEfforts(curves, filterGroups, targetRecall, vector.MaxEffort, previous)
+	definition.AddHigherTargets(calibration, curves, filterGroups, vector.MaxEffort)
 	calibration.Generation = input.topology.publishedGeneration
 	calibration.RowCount = input.index.RowCount
 	calibration.NewRowShare = newRowShare
