@@ -15,4 +15,9 @@ Parquet and Kafka also had their own texts for times and decimals. [The bugs](bu
 | Deltas of 33 bits | Refuse the encoding; decode pages; read the chunk as INT64 | The last. The library cannot be given a decoder, and refusing would also refuse the files that it reads correctly. |
 | CRLF in a quoted cell | A parser of our own; a filter before `encoding/csv` | The filter. With strict quoting, the parity of the quotes says whether a line break is in a cell. |
 
-CSV has no types, so two things cannot be known from it. The labels `1.10` and `1.1` are one number unless their column has a text, and an empty string is a null.
+**What cannot be known.** CSV has no types: the labels `1.10` and `1.1` are one number unless their column has a text, an empty string is a null, and `t` is a letter unless its feature is a boolean.
+Debezium's records give `money` as a decimal and `hstore` as JSON, without a trace of the column's type.
+
+**Left as it is.** A boolean in an id or a string feature is `t` from PostgreSQL and `true` from Kafka. Changing either would orphan stored items.
+
+**Test.** `TestAwkwardValuesGiveTheSameItemsFromEverySource` reads 37 values of 10 types as a feature, a property and a label. It compares PostgreSQL capture with Debezium's snapshot and log, Avro, CSV, JSON Lines and Parquet.

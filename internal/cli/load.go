@@ -133,6 +133,7 @@ func (f loadFlags) newGroupMapping(columnNames []string) (*mapping.Table, error)
 	if err != nil {
 		return nil, err
 	}
+	file.Tables[0].ForgetFile()
 	return file.Tables[0], nil
 }
 

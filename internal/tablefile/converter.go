@@ -2,7 +2,6 @@ package tablefile
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -12,6 +11,9 @@ import (
 	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/values"
 )
+
+// nonFiniteTexts are floats, as which they can be a label.
+var nonFiniteTexts = []string{"NaN", "Infinity", "-Infinity"}
 
 var kindBySyntax = map[syntax]mapping.Kind{
 	jsonSyntax: mapping.JSON, decimalSyntax: mapping.Numeric, formattedSyntax: mapping.Formatted, intervalSyntax: mapping.Interval,
@@ -42,6 +44,9 @@ func (c *cellConverter) convertCell(source cell) (value mapping.Value, kind mapp
 	} else if c.isLabel && !c.isID && source.text[0] == '[' {
 		found = classifyText(source.text)
 	}
+	if found == placeholderSyntax && c.hasOnly(anyNumberSyntax) && !c.isString && slices.Contains(nonFiniteTexts, string(source.text)) {
+		found = float64Syntax
+	}
 	switch {
 	case found&anyIntegerSyntax != 0:
 		value.Text = trimSpaces(value.Text)
@@ -50,6 +55,9 @@ func (c *cellConverter) convertCell(source cell) (value mapping.Value, kind mapp
 		kind = mapping.Float64
 		if found == float32Syntax {
 			kind = mapping.Float32
+		}
+		if c.isID && slices.Contains(nonFiniteTexts, string(value.Text)) {
+			return newInvalidValue("the column is part of an id, but the value is not a finite number"), kind, nil
 		}
 		return value, kind, c.checkFloatID(value.Text, kind, true)
 	case found&(anyFractionSyntax|wholeFloatSyntax) != 0:
@@ -104,10 +112,8 @@ func (c *cellConverter) checkFloatID(text []byte, kind mapping.Kind, isFloat boo
 	if kind == mapping.Float32 {
 		maxMagnitude = values.MaxExactFloat32Integer
 	}
-	number, err := values.ParseFloat(text, 64)
-	if err != nil {
-		return errors.New("the column is part of an id, but the value is not a finite number")
-	}
+	// A number that is out of range gives 0, and is no float.
+	number, _ := values.ParseFloat(text, 64)
 	if math.Abs(number) >= maxMagnitude && (isFloat || values.IsFloatText(text) || strconv.FormatFloat(number, 'f', 1, 64) == string(text)) {
 		return fmt.Errorf("the column is part of an id, but has floats, and %s may have been rounded; "+
 			"fill it again from its source, as integers or text", text)

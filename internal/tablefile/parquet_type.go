@@ -150,10 +150,7 @@ func newDurationType(valueSyntax syntax, unit time.Duration, suffix string) *par
 }
 
 func appendInterval(destination []byte, value parquet.Value) []byte {
-	getPart := func(index int) int64 { return int64(int32(binary.LittleEndian.Uint32(value.ByteArray()[4*index:]))) }
-	interval := values.NewInterval(int64(uint32(getPart(2))), time.Millisecond)
-	interval.Months, interval.Days = getPart(0), getPart(1)
-	return interval.AppendText(destination)
+	return values.DecodePackedInterval(value.ByteArray()).AppendText(destination)
 }
 
 func appendFloat16(destination []byte, value parquet.Value) []byte {

@@ -1,6 +1,7 @@
 package values
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"regexp"
@@ -21,6 +22,17 @@ func NewInterval(count int64, unit time.Duration) Interval {
 	}
 	unitsPerSecond := int64(time.Second / unit)
 	return Interval{Seconds: count / unitsPerSecond, Nanoseconds: count % unitsPerSecond * int64(unit)}
+}
+
+// PackedIntervalBytes is the size of Parquet's INTERVAL and Avro's duration.
+const PackedIntervalBytes = 12
+
+// DecodePackedInterval takes the months, days and milliseconds in little-endian order. DuckDB gives the first two a sign.
+func DecodePackedInterval(encoded []byte) Interval {
+	interval := NewInterval(int64(binary.LittleEndian.Uint32(encoded[8:])), time.Millisecond)
+	interval.Months = int64(int32(binary.LittleEndian.Uint32(encoded)))
+	interval.Days = int64(int32(binary.LittleEndian.Uint32(encoded[4:])))
+	return interval
 }
 
 var intervalPattern = regexp.MustCompile(

@@ -85,6 +85,7 @@ func TestLoadAddsRowsAndReplacesAGroup(t *testing.T) {
 		} {
 			_, err := e.RunCommand("load --replace "+flags+" "+e.writeFile("bad.csv", content), "")
 			require.ErrorContains(e.T, err, expected)
+			require.NotContains(e.T, err.Error(), "table public.")
 		}
 		output, err := e.RunCommand("schema", "")
 		require.NoError(e.T, err)

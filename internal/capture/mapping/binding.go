@@ -99,6 +99,9 @@ func (b *Binding) bindItems() (*Binding, error) {
 // useColumn returns the index of a column, and records that item depends on it.
 func (b *Binding) useColumn(item *boundItem, name string) (int, error) {
 	index := slices.IndexFunc(b.columns, func(column Column) bool { return column.Name == name })
+	if index < 0 && b.Table.path == "" {
+		return 0, fmt.Errorf("column %q does not exist", name)
+	}
 	if index < 0 {
 		return 0, fmt.Errorf("column %q does not exist; correct or remove it in the mapping file", name)
 	}

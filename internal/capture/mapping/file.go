@@ -458,7 +458,13 @@ func (t *Table) String() string {
 	return t.Schema + "." + t.Name.Value
 }
 
+// ForgetFile leaves the table's name and line out of later errors. It is for a mapping that stands for a command's flags.
+func (t *Table) ForgetFile() { t.path = "" }
+
 // Errorf returns an error that names the table and its line in the mapping file.
 func (t *Table) Errorf(format string, arguments ...any) error {
+	if t.path == "" {
+		return fmt.Errorf("%w", fmt.Errorf(format, arguments...))
+	}
 	return fmt.Errorf("%s:%d: table %s: %w", t.path, t.Name.line, t, fmt.Errorf(format, arguments...))
 }

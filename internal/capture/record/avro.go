@@ -1,7 +1,9 @@
 package record
 
 import (
+	"bytes"
 	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"io"
 	"math"
@@ -11,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/hamba/avro/v2"
 
+	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/values"
 )
@@ -33,6 +36,8 @@ type avroType struct {
 	names [][]byte
 	// size is that of a fixed.
 	size int
+	// isIncomplete is set while the fields of a record are compiled.
+	isIncomplete bool
 }
 
 // compileAvro returns the type for source. named has the records that are compiled, so that a recursion ends.
@@ -44,10 +49,13 @@ func compileAvro(source avro.Schema, named map[string]*avroType) *avroType {
 	switch typed := source.(type) {
 	case *avro.RecordSchema:
 		if existing := named[typed.FullName()]; existing != nil {
+			// Its remaining fields may need a conversion.
+			existing.schema.hasNestedConversion = existing.schema.hasNestedConversion || existing.isIncomplete
 			return existing
 		}
 		named[typed.FullName()] = compiled
 		compiled.schema = newStructSchema()
+		compiled.isIncomplete = true
 		for _, field := range typed.Fields() {
 			member := compileAvro(field.Type(), named)
 			compiled.members = append(compiled.members, member)
@@ -57,6 +65,7 @@ func compileAvro(source avro.Schema, named map[string]*avroType) *avroType {
 				compiled.schema.defaults[field.Name()] = string(encoded)
 			}
 		}
+		compiled.isIncomplete = false
 	case *avro.UnionSchema:
 		for _, branch := range typed.Types() {
 			member := compileAvro(branch, named)
@@ -84,6 +93,14 @@ func compileAvro(source avro.Schema, named map[string]*avroType) *avroType {
 	return compiled
 }
 
+// selectBranch returns the branch that a record of a union has, and its bytes. It returns any other record as it is.
+func (t *avroType) selectBranch(input []byte) (*avroType, []byte) {
+	if index, length := binary.Varint(input); t.baseType == avro.Union && length > 0 && index >= 0 && index < int64(len(t.members)) {
+		return t.members[index], input[length:]
+	}
+	return t, input
+}
+
 func quoteName(name string) []byte {
 	quoted, _ := jsontext.AppendQuote(nil, name) // The name comes from JSON.
 	return quoted
@@ -105,13 +122,25 @@ func findAvroLogicalSchema(source avro.Schema) *Schema {
 			return logical
 		}
 		// The parser keeps a logical type that it cannot validate as a property, such as a decimal without a precision.
+		if name, _ := typed.Prop("logicalType").(string); fitsLogicalType(source, name) {
+			logicalName = name
+		}
 		parameters, _ := typed.Prop("connect.parameters").(map[string]any)
 		if connectScale, hasScale := parameters["scale"].(string); hasScale {
 			scale, _ = strconv.Atoi(connectScale) // Only a decimal has one.
 			logicalName = connectName
 		}
 	}
+	if logicalName == "uuid" && source.Type() == avro.Fixed {
+		return &Schema{kind: mapping.Formatted, convert: convertFixedUUID}
+	}
 	return findLogicalSchema(logicalName, scale)
+}
+
+// fitsLogicalType reports whether source is the base of a logical type of Avro 1.12, which the parser does not know.
+func fitsLogicalType(source avro.Schema, name string) bool {
+	baseTypes := map[string]avro.Type{"timestamp-nanos": avro.Long, "local-timestamp-nanos": avro.Long, "big-decimal": avro.Bytes, "uuid": avro.Fixed}
+	return baseTypes[name] == source.Type()
 }
 
 // avroTranscoder converts Avro to JSON. It is not safe for concurrent use.
@@ -121,6 +150,8 @@ type avroTranscoder struct {
 	inputBytes int
 	output     []byte
 	scratch    []byte
+	// conversionErr is the cause if appendBranch has failed.
+	conversionErr error
 }
 
 // appendJSON appends the JSON for an Avro record of writerType.
@@ -130,8 +161,11 @@ func (t *avroTranscoder) appendJSON(output, input []byte, writerType *avroType) 
 	}
 	t.reader.Reset(input).Error = nil
 	t.inputBytes = len(input)
-	t.output = output
+	t.output, t.conversionErr = output, nil
 	t.appendValue(writerType, 0)
+	if t.conversionErr != nil {
+		return nil, NewInvalidError("in a union: %v", t.conversionErr)
+	}
 	isComplete := t.reader.Error == nil
 	t.reader.Peek()
 	if hasEnded := errors.Is(t.reader.Error, io.EOF); !isComplete || !hasEnded {
@@ -174,7 +208,7 @@ func (t *avroTranscoder) appendValue(valueType *avroType, depth int) {
 		}
 	case avro.Union:
 		if index, isValid := t.readIndex(len(valueType.members)); isValid {
-			t.appendValue(valueType.members[index], depth+1)
+			t.appendBranch(valueType, valueType.members[index], depth)
 		}
 	case avro.Record:
 		t.output = append(t.output, '{')
@@ -195,6 +229,22 @@ func (t *avroTranscoder) appendValue(valueType *avroType, depth int) {
 	default:
 		t.fail()
 	}
+}
+
+// appendBranch converts the logical types in the branch of a union that has no schema, because the JSON does not show
+// which branch it was.
+func (t *avroTranscoder) appendBranch(union, branch *avroType, depth int) {
+	start := len(t.output)
+	t.appendValue(branch, depth+1)
+	if union.schema != nil || !branch.schema.needsConversion() || t.reader.Error != nil {
+		return
+	}
+	var converted bytes.Buffer
+	decoder := jsontext.NewDecoder(bytes.NewBuffer(t.output[start:]), allowDuplicateNames)
+	if t.conversionErr = convertNested(jsontext.NewEncoder(&converted, allowDuplicateNames), decoder, branch.schema); t.conversionErr != nil {
+		t.fail()
+	}
+	t.output = append(t.output[:start], bytes.TrimSpace(converted.Bytes())...)
 }
 
 // checkFinite appends a string for a number that JSON lacks, as Kafka Connect does.

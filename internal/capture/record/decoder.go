@@ -141,7 +141,8 @@ func (d *Decoder) transcodeAvro(ctx context.Context, data []byte) (value []byte,
 	if err != nil {
 		return nil, nil, err
 	}
-	d.transcoded, err = d.transcoder.appendJSON(d.transcoded[:0], data[avroHeaderBytes:], writerType)
+	writerType, body := writerType.selectBranch(data[avroHeaderBytes:])
+	d.transcoded, err = d.transcoder.appendJSON(d.transcoded[:0], body, writerType)
 	return d.transcoded, writerType.schema, err
 }
 

@@ -10,6 +10,7 @@
 package record
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 
@@ -108,6 +109,8 @@ type connectSchema struct {
 	Parameters map[string]string `json:"parameters"`
 	Fields     []connectSchema   `json:"fields"`
 	Items      *connectSchema    `json:"items"`
+	Keys       *connectSchema    `json:"keys"`
+	Values     *connectSchema    `json:"values"`
 }
 
 func parseConnectSchema(text []byte) (*Schema, error) {
@@ -136,6 +139,23 @@ func (c *connectSchema) toSchema() *Schema {
 		return converted
 	case "array":
 		return newArraySchema(c.Items.toSchema())
+	case "map":
+		return c.toMapSchema()
 	}
 	return schemaByPrimitive[c.Type]
+}
+
+// toMapSchema returns nil for a map without a logical type. Only one whose keys are strings is a JSON object.
+func (c *connectSchema) toMapSchema() *Schema {
+	converted := newMapSchema(c.Values.toSchema())
+	converted.lacksPlaceholder = true
+	switch hasStringKeys := c.Keys == nil || c.Keys.Type == "string"; {
+	case !converted.needsConversion() && (hasStringKeys || !c.Keys.toSchema().needsConversion()):
+		return nil
+	case !hasStringKeys:
+		converted.convert = func(_, _ []byte) ([]byte, error) {
+			return nil, errors.New("the map has a logical type or bytes, and keys that are not strings")
+		}
+	}
+	return converted
 }
