@@ -69,20 +69,20 @@ func (h *History) storeView(ctx context.Context, key string, view membership.Vie
 }
 
 // ReadViews returns the newest intact views of a cluster, by their index in membership.Cluster.ListViews. It needs no
-// history, because a node with an empty disk knows none. isMarked is set if some history has its marker.
-func (r ViewRecord) ReadViews(ctx context.Context) (views map[int]membership.View, isMarked bool, _ error) {
+// history, because a node with an empty disk knows none.
+func (r ViewRecord) ReadViews(ctx context.Context) (map[int]membership.View, error) {
 	clusterID := r.clusterID
 	objects, err := openPrefix(ctx, r.bucketURL, clusterID+"/outbox/")
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	defer objects.Close()
 	keys, err := objects.listKeys(ctx)
 	if err != nil {
-		return nil, false, fmt.Errorf("list backup_url: %w", err)
+		return nil, fmt.Errorf("list backup_url: %w", err)
 	}
 	marked := parseRecords(clusterID+"/", keys).MarkedHistories
-	views = map[int]membership.View{}
+	views := map[int]membership.View{}
 	for _, key := range keys {
 		var historyID, version uint64
 		var index int
@@ -94,13 +94,13 @@ func (r ViewRecord) ReadViews(ctx context.Context) (views map[int]membership.Vie
 		}
 		data, err := objects.readObject(ctx, key)
 		if err != nil {
-			return nil, false, err
+			return nil, err
 		}
 		if view := decodeView(data); view.GetVersion() != 0 {
 			views[index] = view
 		}
 	}
-	return views, len(marked) > 0, nil
+	return views, nil
 }
 
 // decodeView returns the zero View for a damaged object.

@@ -21,26 +21,25 @@ func TestNewestIntactViewIsRead(t *testing.T) {
 			require.NoError(t, err)
 			return record.WriteViews(ctx, 1, membership.Cluster{Coordinators: view})
 		}
-		requireVersion := func(expected uint64, expectsMarker bool) {
+		requireVersion := func(expected uint64) {
 			t.Helper()
-			views, isMarked, err := record.ReadViews(ctx)
+			views, err := record.ReadViews(ctx)
 			require.NoError(t, err)
-			require.Equal(t, expectsMarker, isMarked)
 			require.Equal(t, expected, views[0].GetVersion())
 		}
 		require.ErrorIs(t, storeVersion(2), ErrUnmarked)
-		requireVersion(0, false)
+		requireVersion(0)
 
 		history := openMarkedHistory(t, bucketURL, 1)
 		for _, version := range []uint64{1, 10, 9} {
 			require.NoError(t, storeVersion(version))
 		}
-		requireVersion(10, true)
+		requireVersion(10)
 
 		require.NoError(t, history.writeBytes(ctx, history.getRecordKey(fmt.Sprintf(viewKeyFormat, 0, 10)), []byte("damaged")))
-		requireVersion(9, true)
+		requireVersion(9)
 		require.NoError(t, storeVersion(10))
-		requireVersion(10, true)
+		requireVersion(10)
 		keys, err := history.narrow(history.getRecordKey(viewsName)).listKeys(ctx)
 		require.NoError(t, err)
 		require.Len(t, keys, 1)

@@ -150,6 +150,11 @@ func (v View) IsChanging() bool {
 // CountMembers returns the size of the group, including joining and leaving members.
 func (v View) CountMembers() int { return len(v.ListMembers()) }
 
+// CountActiveMembers returns the number of members with StateActive.
+func (v View) CountActiveMembers() int {
+	return len(slices.DeleteFunc(v.ListMembers(), func(member Member) bool { return member.State != StateActive }))
+}
+
 // ListMembers returns the members in the order of NewView. Added members follow.
 func (v View) ListMembers() []Member { return slices.DeleteFunc(v.ListAllMembers(), Member.IsObserver) }
 

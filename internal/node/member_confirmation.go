@@ -68,21 +68,30 @@ func (n *Node) confirmViews(ctx context.Context) {
 			return err == nil
 		})
 	})
-	repeatUntilConfirmed(confirmationInterval, func(ctx context.Context) bool {
-		return (!n.isInOutboxSetZero() || hasRecordFailed.Load()) && n.askWitnesses(ctx)
+	repeatUntilConfirmed(confirmationInterval, func(attemptContext context.Context) bool {
+		if !n.isInOutboxSetZero() {
+			return n.askWitnesses(attemptContext)
+		}
+		// A location without the record may be that of a new cluster, or lack its mount.
+		if !hasRecordFailed.Load() || !n.askWitnesses(attemptContext) {
+			return false
+		}
+		n.askFileNodes(ctx)
+		return ctx.Err() == nil
 	})
 }
 
-// askWitnesses exchanges views with set 0, or from set 0 with the coordinators. It reports whether one of those has
-// answered with confirmed views. Set 0 accepts any, because its head check reads the record before the first cut.
+// askWitnesses reports whether the other role has confirmed this node's views: for set 0 a majority of the coordinators,
+// and otherwise a confirmed node of set 0.
 func (n *Node) askWitnesses(ctx context.Context) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	witnesses := n.GetMembers().OutboxSets[0]
+	witnesses, requiredCount := n.GetMembers().OutboxSets[0], 1
 	if n.isInOutboxSetZero() {
 		witnesses = n.GetMembers().Coordinators
+		requiredCount = witnesses.CountActiveMembers()/2 + 1
 	}
-	var hasAnswer atomic.Bool
+	var answerCount atomic.Int64
 	var calls sync.WaitGroup
 	for _, name := range witnesses.ListNames() {
 		calls.Go(func() {
@@ -92,12 +101,27 @@ func (n *Node) askWitnesses(ctx context.Context) bool {
 				_ = wait.Sleep(ctx, confirmationInterval) // The call fails once ctx has ended.
 				areConfirmed, err = n.exchangeViews(ctx, name, false)
 			}
-			if err == nil {
-				hasAnswer.Store(true)
+			if err == nil && answerCount.Add(1) >= int64(requiredCount) {
 				cancel()
 			}
 		})
 	}
 	calls.Wait()
-	return hasAnswer.Load()
+	return answerCount.Load() >= int64(requiredCount)
+}
+
+// askFileNodes gives every other node of the cluster file one chance to show a running cluster. The coordinators that a
+// node of set 0 knows may share its machine, and have lost their disks with it.
+func (n *Node) askFileNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, n.Timing.Extend(memberCallTimeout, 4))
+	defer cancel()
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	for _, spec := range n.Config.ListNodes() {
+		calls.Go(func() {
+			if spec.Name != n.Name && n.hasObservedHistory(ctx, spec.Name) {
+				_ = n.ExchangeViews(ctx, spec.Name) // A node that fails is like one that is down.
+			}
+		})
+	}
 }

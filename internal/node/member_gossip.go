@@ -20,6 +20,8 @@ const (
 	// viewWaitDuration is how long ExchangeViews waits for a change. The caller then asks another member, in case this
 	// one is cut off from its group.
 	viewWaitDuration = 2 * time.Second
+	// hostRecordReadPeriod is the mean number of seconds between a host's reads of the record during an outage.
+	hostRecordReadPeriod = 4
 	// viewsFileName has the committed views, which a node needs to find its peers after a restart of all.
 	viewsFileName = "members"
 )
@@ -58,8 +60,8 @@ func (d *Dialer) followView(ctx context.Context, viewIndex int) {
 }
 
 // fetchViewsFromFileNodes asks one random node of the cluster file a second while this node does not serve, or reaches
-// no member of some group. Those that it knows may all have been replaced, whether they answer or not. Outbox set 0 does not ask: it may be founding a
-// new cluster, and the other node have a disk of the previous one.
+// no member of some group. Those that it knows may all have been replaced, whether they answer or not. A store host also reads the record. Outbox set 0
+// has confirmViews instead.
 func (n *Node) fetchViewsFromFileNodes(ctx context.Context) {
 	others := slices.DeleteFunc(n.Config.ListNodes(), func(spec *cluster.Node) bool { return spec.Name == n.Name })
 	if len(others) == 0 || n.isInOutboxSetZero() {
@@ -76,6 +78,11 @@ func (n *Node) fetchViewsFromFileNodes(ctx context.Context) {
 			_ = n.ExchangeViews(callContext, name)
 		}
 		cancel()
+		if n.Spec.Role == cluster.RoleStore && rand.IntN(hostRecordReadPeriod) == 0 {
+			readContext, cancel := context.WithTimeout(ctx, recordTimeout)
+			_ = n.MergeRecordedViews(readContext)
+			cancel()
+		}
 	}
 }
 

@@ -23,8 +23,8 @@ const (
 
 // ViewRecord is the copy of the views that outlasts the nodes' disks. backup.ViewRecord implements it.
 type ViewRecord interface {
-	// ReadViews returns the views by their index in membership.Cluster.ListViews, and whether the cluster has a marker.
-	ReadViews(context.Context) (_ map[int]membership.View, isMarked bool, _ error)
+	// ReadViews returns the views by their index in membership.Cluster.ListViews.
+	ReadViews(context.Context) (map[int]membership.View, error)
 	WriteViews(_ context.Context, historyID uint64, _ membership.Cluster) error
 }
 
@@ -33,29 +33,28 @@ var errOtherFounders = errors.New("the cluster file has other members than the c
 
 // MergeRecordedViews adopts the committed views that outbox set 0 has recorded in the backup location.
 func (n *Node) MergeRecordedViews(ctx context.Context) error {
-	_, _, err := n.readRecordedViews(ctx)
+	_, err := n.readRecordedViews(ctx)
 	return err
 }
 
-func (n *Node) readRecordedViews(ctx context.Context) (_ map[int]membership.View, isMarked bool, _ error) {
+func (n *Node) readRecordedViews(ctx context.Context) (map[int]membership.View, error) {
 	if n.viewRecord == nil {
-		return nil, false, nil
+		return nil, nil
 	}
-	views, isMarked, err := n.viewRecord.ReadViews(ctx)
+	views, err := n.viewRecord.ReadViews(ctx)
 	for index, view := range views {
 		n.mergeView(index, view)
 	}
-	return views, isMarked, err
+	return views, err
 }
 
 // confirmByRecord returns nil if the record confirms this node's views.
 func (n *Node) confirmByRecord(ctx context.Context) error {
-	recorded, isMarked, err := n.readRecordedViews(ctx)
+	recorded, err := n.readRecordedViews(ctx)
 	if err != nil {
 		return err
 	}
-	// Set 0 founds a new cluster in an unmarked location.
-	if _, exists := recorded[n.getViewIndex()]; !exists && (isMarked || !n.isInOutboxSetZero()) {
+	if _, exists := recorded[n.getViewIndex()]; !exists {
 		return errors.New("backup_url has no view of this group")
 	}
 	for index, view := range n.GetMembers().ListViews() {

@@ -52,7 +52,7 @@ func TestCounterexampleOfAFounderThatReturnsAlone(t *testing.T) {
 	shape := cluster.Shape{OutboxSetCount: 2}
 	for _, founders := range [][]string{{"outbox-0"}, {"outbox-1"}, {"coordinator-0"}, {"outbox-0", "outbox-1", "coordinator-0"}} {
 		for _, fault := range []string{"old disk", "empty disk", "old disk without the backup location"} {
-			// Founders of both roles confirm each other if they cannot read the record, and must then be erased.
+			// Founders of both roles confirm each other if they reach neither the record nor any other node.
 			hasBucket := !strings.Contains(fault, "without")
 			if !hasBucket && len(founders) > 1 {
 				continue
@@ -215,4 +215,59 @@ func TestRandomDisksFromBeforeAChange(t *testing.T) {
 			}
 		})
 	})
+}
+
+// The founders see an empty or failing backup location, and at first no other outbox node or coordinator.
+func TestFoundersWithoutTheRecordAskTheOtherNodes(t *testing.T) {
+	for _, test := range []struct {
+		name             string
+		coordinatorCount int
+		founders         []string
+		hasOldDisks      bool
+	}{
+		{"empty outbox node", 3, []string{"outbox-0"}, false},
+		{"empty machine", 1, listIndexed(0), false},
+		{"old machine", 1, listIndexed(0), true},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			runMembershipScenario(t, cluster.Shape{CoordinatorCount: test.coordinatorCount}, func(c *lostMemberCluster) {
+				c.requireService()
+				disks := map[string]*simdisk.Disk{}
+				for _, name := range test.founders {
+					if disks[name] = simdisk.New(); test.hasOldDisks {
+						disks[name] = c.CopyDisk(name)
+					}
+				}
+				for _, name := range test.founders {
+					for _, added := range []string{name + "-a", name + "-b"} {
+						c.AddMember(cluster.Node{Name: added, Role: c.Supervisor.FindNode(name).Role}, "")
+					}
+				}
+				c.requireService()
+				c.CutPower(test.founders...)
+				time.Sleep(time.Second)
+				objects := c.Platform.Bucket.GetObjects()
+				c.Platform.Bucket.SetObjects(nil)
+				c.Platform.Bucket.SetAvailable(!test.hasOldDisks)
+				silent := slices.DeleteFunc(c.ListNodes("outbox", "coordinator"), func(name string) bool { return disks[name] != nil })
+				if test.coordinatorCount > 1 {
+					silent = append(silent, c.ListNodes("store", "gateway")...)
+				}
+				c.Cut(test.founders, silent)
+				for name, disk := range disks {
+					c.SwapDisk(name, disk)
+				}
+				electionCount := strings.Count(c.ReadLog("outbox-0"), "elected leader")
+				c.Start(test.founders...)
+				time.Sleep(5 * time.Second)
+				require.Equal(c.T, electionCount, strings.Count(c.ReadLog("outbox-0"), "elected leader"))
+
+				c.Platform.Bucket.SetObjects(objects)
+				c.Platform.Bucket.SetAvailable(true)
+				c.Heal()
+				c.requireService()
+				c.WaitUntilServing(test.founders...)
+			})
+		})
+	}
 }

@@ -89,3 +89,17 @@ func TestHostsWithOldViewsFindTheMembersThroughTheirClusterFile(t *testing.T) {
 		c.requireService()
 	})
 }
+
+func TestEmptyHostsFindTheMembersThroughTheRecord(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+		for _, name := range listIndexed(0) {
+			c.ReplaceMember(name, "new-"+name, "")
+			c.requireService()
+			c.Kill(name)
+		}
+		c.Kill("store", "gateway")
+		c.EraseDisks("store")
+		c.Start("store", "gateway")
+		c.requireService()
+	})
+}
