@@ -12,8 +12,8 @@ import (
 type confirmStream struct {
 	gateway                string
 	requestID, confirmedID atomic.Uint64
-	// window is the retention window of the gateway's settings, in nanoseconds.
-	window atomic.Uint64
+	// retentionWindow and grantWindow are the gateway's settings, in nanoseconds.
+	retentionWindow, grantWindow atomic.Uint64
 	// checkedID is requestID at the last call of listActiveGateways.
 	checkedID uint64
 }
@@ -37,14 +37,16 @@ func (r *gatewayRegistry) addStream(gateway string) *confirmStream {
 func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1.ConfirmRequest) {
 	stream.requestID.Store(request.Id)
 	stream.confirmedID.Store(request.ConfirmedId)
-	stream.window.Store(request.RetentionWindowNs)
+	stream.retentionWindow.Store(request.RetentionWindowNs)
+	stream.grantWindow.Store(request.GrantWindowNs)
 	r.silentCheckCount.Store(0)
 }
 
-// findLongestWindow returns the longest retention window that a connected gateway needs, or 0.
-func (r *gatewayRegistry) findLongestWindow() (longest time.Duration) {
+// findLongestWindows returns the longest settings of the connected gateways.
+func (r *gatewayRegistry) findLongestWindows() (longest windows) {
 	for key := range r.streams.Range {
-		longest = max(longest, time.Duration(key.(*confirmStream).window.Load()))
+		stream := key.(*confirmStream)
+		longest = longest.extend(windows{time.Duration(stream.retentionWindow.Load()), time.Duration(stream.grantWindow.Load())})
 	}
 	return longest
 }

@@ -34,9 +34,9 @@ type leadership struct {
 	wake          chan struct{}
 	hostConnected chan struct{}
 	announcement  atomic.Pointer[announcement]
-	// window is the time.Duration that gateways are told. windowPolicy belongs to announceWindow.
-	window       atomic.Int64
-	windowPolicy windowPolicy
+	// windows are what gateways are told. The policies belong to announceWindows.
+	windows                      atomic.Pointer[windows]
+	retentionPolicy, grantPolicy windowPolicy
 	// member keeps the announced routes after the leadership, for a gateway that starts while the group has no majority.
 	member *memberService
 }
@@ -84,7 +84,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64, member *memberServi
 	l.publisher.advanceMoves(c.stateMachine.getPlacement(), c.getTime())
 	l.refreshAnnouncement(c.getTime())
 	c.mutex.Unlock()
-	c.announceWindow(l)
+	c.announceWindows(l)
 	c.leadership.Store(l)
 	defer c.leadership.Store(nil)
 	// While streams follow a source, publication waits for this leadership's first read of the head.
@@ -92,7 +92,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64, member *memberServi
 	c.node.Logger.Info("leading the coordinator group", "term", term)
 
 	go c.applyTimeouts(ctx, l)
-	go c.maintainWindow(ctx, l)
+	go c.maintainWindows(ctx, l)
 	go c.recordAddedHosts(ctx, l)
 	for {
 		select {

@@ -11,37 +11,53 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-// From format version 5 on, the retention window is replicated state, because the nodes' settings can differ.
+// From format version 5 on, the windows are replicated state, because the nodes' settings can differ.
 // Invariant: a gateway grants only leases that fit the window which a leader has announced, and the committed window
 // stays at least that long until they have expired.
 
 const (
-	// windowPrefix begins a command that sets the window, or a snapshot of the state that has one. The window follows in
-	// 8 bytes, and then the rest of the state.
+	// windowPrefix begins a command that sets the windows, or a snapshot of the state that has them. They follow in
+	// 16 bytes, and then the rest of the state.
 	windowPrefix = "genpin window\x00"
 	// windowPollInterval is how often a leader compares the window with the gateways' settings.
 	windowPollInterval = 100 * time.Millisecond
 )
 
-func encodeWindow(window time.Duration, rest []byte) []byte {
-	return append(binary.LittleEndian.AppendUint64([]byte(windowPrefix), uint64(window)), rest...)
+// windows are the settings on which the gateways and the coordinators must agree.
+type windows struct {
+	// retention is lease_ttl + grant_window + margin. grant is grant_window, for which AnnounceSources waits.
+	retention, grant time.Duration
 }
 
-// applyWindow sets the window if data begins with one, and returns the rest of data.
-func (l *stateMachine) applyWindow(data []byte) (rest []byte, _ error) {
-	rest, hasWindow := bytes.CutPrefix(data, []byte(windowPrefix))
-	if !hasWindow {
+func (w windows) extend(other windows) windows {
+	return windows{max(w.retention, other.retention), max(w.grant, other.grant)}
+}
+
+func encodeWindows(w windows, rest []byte) []byte {
+	data := binary.LittleEndian.AppendUint64([]byte(windowPrefix), uint64(w.retention))
+	return append(binary.LittleEndian.AppendUint64(data, uint64(w.grant)), rest...)
+}
+
+// applyWindows sets the windows if data begins with them, and returns the rest of data.
+func (l *stateMachine) applyWindows(data []byte) (rest []byte, _ error) {
+	rest, hasWindows := bytes.CutPrefix(data, []byte(windowPrefix))
+	if !hasWindows {
 		return data, nil
 	}
-	if len(rest) < 8 {
-		return nil, errors.New("the retention window has fewer than 8 bytes")
+	if len(rest) < 16 {
+		return nil, errors.New("the windows have fewer than 16 bytes")
 	}
-	l.window.Store(int64(binary.LittleEndian.Uint64(rest)))
-	return rest[8:], nil
+	l.windows.Store(&windows{time.Duration(binary.LittleEndian.Uint64(rest)), time.Duration(binary.LittleEndian.Uint64(rest[8:]))})
+	return rest[16:], nil
 }
 
-// getWindow returns the committed window, or 0.
-func (l *stateMachine) getWindow() time.Duration { return time.Duration(l.window.Load()) }
+// getWindows returns the committed windows, or the zero value.
+func (l *stateMachine) getWindows() windows {
+	if committed := l.windows.Load(); committed != nil {
+		return *committed
+	}
+	return windows{}
+}
 
 // windowPolicy decides which window one leader announces and proposes. It is a pure state machine.
 type windowPolicy struct {
@@ -64,29 +80,30 @@ func (p *windowPolicy) advance(committed, required, now time.Duration) time.Dura
 	return required
 }
 
-// announceWindow sets the window of the next answers to gateways, and returns the one that should be committed.
-func (c *coordinator) announceWindow(l *leadership) time.Duration {
-	configured := c.node.Config.GetRetentionWindow()
-	committed := c.stateMachine.getWindow()
-	if committed == 0 {
-		// Until the first commit, each member retains by its own setting.
-		l.window.Store(int64(configured))
-		return max(configured, c.getLocalWindow())
+// announceWindows sets the windows of the next answers to gateways, and returns those that should be committed.
+func (c *coordinator) announceWindows(l *leadership) windows {
+	configured := windows{c.node.Config.GetRetentionWindow(), c.node.Config.GrantWindow}
+	committed := c.stateMachine.getWindows()
+	if committed == (windows{}) {
+		// Until the first commit, each member goes by its own settings.
+		l.windows.Store(&configured)
+		return configured.extend(windows{retention: c.getLocalWindow()})
 	}
-	next := l.windowPolicy.advance(committed, max(configured, c.gateways.findLongestWindow()), c.getTime())
-	l.window.Store(int64(l.windowPolicy.announced))
+	required, now := configured.extend(c.gateways.findLongestWindows()), c.getTime()
+	next := windows{l.retentionPolicy.advance(committed.retention, required.retention, now), l.grantPolicy.advance(committed.grant, required.grant, now)}
+	l.windows.Store(&windows{l.retentionPolicy.announced, l.grantPolicy.announced})
 	return next
 }
 
-// maintainWindow follows the settings of the gateways until ctx ends.
-func (c *coordinator) maintainWindow(ctx context.Context, l *leadership) {
+// maintainWindows follows the settings of the gateways until ctx ends.
+func (c *coordinator) maintainWindows(ctx context.Context, l *leadership) {
 	for wait.SleepAligned(ctx, windowPollInterval) == nil {
-		next := c.announceWindow(l)
-		if next == c.stateMachine.getWindow() || l.announcement.Load().publication.FormatVersion < format.V5 {
+		next := c.announceWindows(l)
+		if next == c.stateMachine.getWindows() || l.announcement.Load().publication.FormatVersion < format.V5 {
 			continue
 		}
 		// The next iteration repeats a failed proposal.
-		if proposal, err := c.group.ProposeInTerm(ctx, l.term, encodeWindow(next, nil)); err == nil {
+		if proposal, err := c.group.ProposeInTerm(ctx, l.term, encodeWindows(next, nil)); err == nil {
 			_, _ = proposal.Wait(ctx)
 		}
 	}

@@ -33,10 +33,10 @@ func TestWindowSurvivesASnapshot(t *testing.T) {
 	var now time.Duration
 	original, restored := newClockedCoordinator(nil, &now), newClockedCoordinator(nil, &now)
 	original.applyPublication(5)
-	require.Nil(t, original.stateMachine.Apply(0, encodeWindow(time.Minute, nil)))
+	require.Nil(t, original.stateMachine.Apply(0, encodeWindows(windows{time.Minute, time.Second}, nil)))
 	snapshot, err := original.stateMachine.Snapshot()
 	require.NoError(t, err)
 	require.NoError(t, restored.stateMachine.Restore(1, snapshot))
-	require.Equal(t, time.Minute, restored.stateMachine.getWindow())
+	require.Equal(t, windows{time.Minute, time.Second}, restored.stateMachine.getWindows())
 	require.EqualValues(t, 5, restored.stateMachine.getState().published)
 }

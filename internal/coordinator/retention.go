@@ -31,7 +31,7 @@ func (c *coordinator) getLocalWindow() time.Duration {
 
 // getWindow returns how long this member retains a superseded generation.
 func (c *coordinator) getWindow() time.Duration {
-	return max(c.getLocalWindow(), c.stateMachine.getWindow())
+	return max(c.getLocalWindow(), c.stateMachine.getWindows().retention)
 }
 
 func (c *coordinator) computeAllowedFloor() uint64 {

@@ -53,7 +53,8 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			if current.canConfirm() && (!current.hasProposal || now-current.proposalTime < c.getMaxProposalAge()) {
 				sentEpochStart = current.addPublication(response, sentEpochStart)
 				response.Voters = voters
-				response.RetentionWindowNs = uint64(l.window.Load())
+				announced := l.windows.Load()
+				response.RetentionWindowNs, response.GrantWindowNs = uint64(announced.retention), uint64(announced.grant)
 				response.Staleness = current.getStaleness(now)
 				sentSources = current.addSources(response, sentSources, now)
 			}

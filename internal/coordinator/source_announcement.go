@@ -37,8 +37,9 @@ func (s *memberService) AnnounceSources(ctx context.Context, request *coordinato
 			return nil, err
 		}
 	}
+	grantWindow := max(c.node.Config.GrantWindow, c.stateMachine.getWindows().grant)
 	// One percent allows for the rates of the clocks.
-	check := announcementCheck{window: c.node.Config.GrantWindow / 100 * 101, lastIDs: map[*confirmStream]uint64{}}
+	check := announcementCheck{window: grantWindow / 100 * 101, lastIDs: map[*confirmStream]uint64{}}
 	c.mutex.Lock()
 	check.leadershipTime, check.declarationTime = l.publisher.startTime, l.announcement.Load().declarationTime
 	c.mutex.Unlock()

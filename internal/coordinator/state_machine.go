@@ -85,8 +85,7 @@ type stateMachine struct {
 	getTime        func() time.Duration
 	placement      atomic.Pointer[genpinv1.Placement]
 	namedSnapshots atomic.Pointer[timedSnapshots]
-	// window is the time.Duration of getWindow.
-	window atomic.Int64
+	windows        atomic.Pointer[windows]
 
 	mutex        sync.Mutex
 	state        record
@@ -99,7 +98,7 @@ type stateMachine struct {
 // Apply implements replication.StateMachine. The published generation and the floor never decrease.
 func (l *stateMachine) Apply(_ uint64, data []byte) any {
 	if bytes.HasPrefix(data, []byte(windowPrefix)) {
-		_, err := l.applyWindow(data)
+		_, err := l.applyWindows(data)
 		return err
 	}
 	if bytes.HasPrefix(data, []byte(namedSnapshotsPrefix)) {
@@ -154,15 +153,15 @@ func (l *stateMachine) Snapshot() ([]byte, error) {
 	if committed := l.getNamedSnapshots(); len(committed.list) > 0 || committed.version > 0 {
 		encoded = encodeNamedSnapshots(committed, encoded)
 	}
-	if window := l.getWindow(); window != 0 {
-		encoded = encodeWindow(window, encoded)
+	if committed := l.getWindows(); committed != (windows{}) {
+		encoded = encodeWindows(committed, encoded)
 	}
 	return encoded, nil
 }
 
 // Restore implements replication.StateMachine.
 func (l *stateMachine) Restore(index uint64, snapshot []byte) error {
-	snapshot, err := l.applyWindow(snapshot)
+	snapshot, err := l.applyWindows(snapshot)
 	if err != nil {
 		return err
 	}
@@ -202,12 +201,12 @@ func (l *stateMachine) computeFloor(now, window time.Duration) uint64 {
 	return floor
 }
 
-// discardOldPublications keeps only the newest of the publications that are older than window and getWindow, which gives
+// discardOldPublications keeps only the newest of the publications that are older than window and the committed one, which gives
 // the same results of computeFloor. They would accumulate while a named snapshot holds the floor.
 func (l *stateMachine) discardOldPublications(now, window time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for len(l.publications) > 1 && now-l.publications[1].time > max(window, l.getWindow()) {
+	for len(l.publications) > 1 && now-l.publications[1].time > max(window, l.getWindows().retention) {
 		l.publications = l.publications[1:]
 	}
 }

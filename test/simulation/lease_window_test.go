@@ -1,12 +1,14 @@
 package simulation_test
 
 import (
-	"path/filepath"
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/test/simulation"
 )
@@ -22,11 +24,7 @@ func runLeaseWindowTest(t *testing.T, leaseTTL time.Duration, scenario func(roll
 
 // setLeaseTTL edits the cluster file, which a node reads at its start.
 func (r rollbackTest) setLeaseTTL(leaseTTL time.Duration) {
-	path := filepath.Join(r.Platform.Directory, "cluster.yaml")
-	config, err := cluster.Load(path)
-	require.NoError(r.T, err)
-	config.LeaseTTL = leaseTTL
-	require.NoError(r.T, config.Save(path))
+	(&lostMemberCluster{Cluster: r.Cluster}).editClusterFile("cluster", func(config *cluster.Config) { config.LeaseTTL = leaseTTL })
 }
 
 // requireLongLease takes a lease, runs meanwhile, and requires that the lease lasts. It returns the lease's token.
@@ -72,5 +70,29 @@ func TestEmptyCoordinatorsKeepTheLeasesOfALongerWindow(t *testing.T) {
 		r.writeValue("last")
 		time.Sleep(3 * shortLeaseTTL)
 		require.ErrorContains(r.T, r.requireRefusedRead(newValueRequest("", leased.LeaseToken)), "LEASE_EXPIRED")
+	})
+}
+
+// K1702: the declaration must wait for as long as the gateway that is cut off trusts its last confirmation.
+func TestDeclarationWaitsForTheGatewaysLongerGrantWindow(t *testing.T) {
+	configure := func(config *cluster.Config) { config.GrantWindow = 20 * time.Second }
+	runRollbackTest(t, simulation.Options{Shape: cluster.Shape{CoordinatorCount: 1}, Configure: configure}, func(r rollbackTest) {
+		r.writeValue("old")
+		(&lostMemberCluster{Cluster: r.Cluster}).editClusterFile("cluster", func(config *cluster.Config) { config.GrantWindow = time.Second })
+		r.Kill("coordinator")
+		r.Start("coordinator")
+		r.writeValue("new")
+		time.Sleep(time.Second)
+		r.Cut([]string{"gateway"}, []string{"coordinator"})
+		r.WaitUntil(simulation.RecoveryTimeout, func(context.Context) error {
+			producer, err := r.Client.OpenProducer(r.T.Context(), "source", client.FollowSource())
+			if err == nil {
+				producer.Close()
+			}
+			return err
+		})
+		request := newValueRequest("", "")
+		request.MaxStaleness = durationpb.New(time.Minute)
+		require.Error(r.T, r.requireRefusedRead(request))
 	})
 }

@@ -594,8 +594,10 @@ type ConfirmRequest struct {
 	ConfirmedId uint64 `protobuf:"varint,3,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
 	// The gateway's lease_ttl + grant_window + margin.
 	RetentionWindowNs uint64 `protobuf:"varint,4,opt,name=retention_window_ns,json=retentionWindowNs,proto3" json:"retention_window_ns,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The gateway's grant_window.
+	GrantWindowNs uint64 `protobuf:"varint,5,opt,name=grant_window_ns,json=grantWindowNs,proto3" json:"grant_window_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmRequest) Reset() {
@@ -656,6 +658,13 @@ func (x *ConfirmRequest) GetRetentionWindowNs() uint64 {
 	return 0
 }
 
+func (x *ConfirmRequest) GetGrantWindowNs() uint64 {
+	if x != nil {
+		return x.GrantWindowNs
+	}
+	return 0
+}
+
 type ConfirmResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the member that answers. Release 1f8b8a7 sends none, and has the id that the cluster file gives it.
@@ -666,7 +675,9 @@ type ConfirmResponse struct {
 	// With a publication: how long a superseded generation is retained. A gateway shortens its leases to fit. Release
 	// d64f3d93 sends none.
 	RetentionWindowNs uint64 `protobuf:"varint,42,opt,name=retention_window_ns,json=retentionWindowNs,proto3" json:"retention_window_ns,omitempty"`
-	Id                uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// With retention_window_ns: for how long, at most, a gateway may answer from one confirmation.
+	GrantWindowNs uint64 `protobuf:"varint,43,opt,name=grant_window_ns,json=grantWindowNs,proto3" json:"grant_window_ns,omitempty"`
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// False while the member recovers; its answer then counts for nothing.
 	IsServing bool   `protobuf:"varint,2,opt,name=is_serving,json=isServing,proto3" json:"is_serving,omitempty"`
 	Term      uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
@@ -733,6 +744,13 @@ func (x *ConfirmResponse) GetVoters() uint64 {
 func (x *ConfirmResponse) GetRetentionWindowNs() uint64 {
 	if x != nil {
 		return x.RetentionWindowNs
+	}
+	return 0
+}
+
+func (x *ConfirmResponse) GetGrantWindowNs() uint64 {
+	if x != nil {
+		return x.GrantWindowNs
 	}
 	return 0
 }
@@ -1495,17 +1513,19 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12\x1f\n" +
 	"\vsplit_count\x18\n" +
 	" \x01(\rR\n" +
-	"splitCount\"\x92\x01\n" +
+	"splitCount\"\xba\x01\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"needs_head\x18\x02 \x01(\bR\tneedsHead\x12!\n" +
 	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\x12.\n" +
-	"\x13retention_window_ns\x18\x04 \x01(\x04R\x11retentionWindowNs\"\xf3\x03\n" +
+	"\x13retention_window_ns\x18\x04 \x01(\x04R\x11retentionWindowNs\x12&\n" +
+	"\x0fgrant_window_ns\x18\x05 \x01(\x04R\rgrantWindowNs\"\x9b\x04\n" +
 	"\x0fConfirmResponse\x12\x1b\n" +
 	"\tmember_id\x18( \x01(\rR\bmemberId\x12\x16\n" +
 	"\x06voters\x18) \x01(\x04R\x06voters\x12.\n" +
-	"\x13retention_window_ns\x18* \x01(\x04R\x11retentionWindowNs\x12\x0e\n" +
+	"\x13retention_window_ns\x18* \x01(\x04R\x11retentionWindowNs\x12&\n" +
+	"\x0fgrant_window_ns\x18+ \x01(\x04R\rgrantWindowNs\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"is_serving\x18\x02 \x01(\bR\tisServing\x12\x12\n" +

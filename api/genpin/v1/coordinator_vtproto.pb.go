@@ -437,6 +437,11 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GrantWindowNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantWindowNs))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.RetentionWindowNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionWindowNs))
 		i--
@@ -494,6 +499,13 @@ func (m *ConfirmResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GrantWindowNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantWindowNs))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.RetentionWindowNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetentionWindowNs))
@@ -1443,6 +1455,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	if m.RetentionWindowNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetentionWindowNs))
 	}
+	if m.GrantWindowNs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantWindowNs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1492,6 +1507,9 @@ func (m *ConfirmResponse) SizeVT() (n int) {
 	}
 	if m.RetentionWindowNs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetentionWindowNs))
+	}
+	if m.GrantWindowNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GrantWindowNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2957,6 +2975,25 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantWindowNs", wireType)
+			}
+			m.GrantWindowNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantWindowNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3303,6 +3340,25 @@ func (m *ConfirmResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionWindowNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantWindowNs", wireType)
+			}
+			m.GrantWindowNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantWindowNs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6121,6 +6177,25 @@ func (m *ConfirmRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantWindowNs", wireType)
+			}
+			m.GrantWindowNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantWindowNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6467,6 +6542,25 @@ func (m *ConfirmResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetentionWindowNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 43:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrantWindowNs", wireType)
+			}
+			m.GrantWindowNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GrantWindowNs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

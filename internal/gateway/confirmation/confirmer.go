@@ -66,8 +66,8 @@ type Confirmer[T Tag] struct {
 	connect    fanout.ConnectFunc
 	handler    Handler[T]
 	getMembers func() membership.Cluster
-	// retentionWindow is that of the gateway's settings.
-	retentionWindow time.Duration
+	// retentionWindow and grantWindow are the gateway's settings.
+	retentionWindow, grantWindow time.Duration
 	// members are those of the coordinators' view with viewVersion.
 	members     []*member
 	viewVersion uint64
@@ -93,11 +93,12 @@ type Confirmer[T Tag] struct {
 
 // New connects to the coordinators that getMembers names. The Confirmer follows its later results in CheckMembers.
 func New[T Tag](
-	getMembers func() membership.Cluster, connect fanout.ConnectFunc, handler Handler[T], retentionWindow, now time.Duration,
+	getMembers func() membership.Cluster, connect fanout.ConnectFunc, handler Handler[T], retentionWindow, grantWindow, now time.Duration,
 ) *Confirmer[T] {
 	c := &Confirmer[T]{
 		now:             now,
 		retentionWindow: retentionWindow,
+		grantWindow:     grantWindow,
 		connect:         connect,
 		handler:         handler,
 		getMembers:      getMembers,
@@ -215,6 +216,7 @@ func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
 	c.request = wire.AppendVarint(c.request[:0], fieldnumber.ConfirmRequestID, c.quorum.BeginRound(c.now))
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestConfirmedID, c.quorum.GetConfirmedID())
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestRetentionWindowNs, uint64(c.retentionWindow))
+	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestGrantWindowNs, uint64(c.grantWindow))
 	if c.needsHead {
 		c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestNeedsHead, 1)
 		c.needsHead = false

@@ -192,7 +192,7 @@ func New(options Options) *Loop {
 		now:          options.StartTime,
 		announcedAt:  options.StartTime,
 	}
-	l.confirmer = confirmation.New(options.GetMembers, options.Connect, confirmationHandler{l}, options.Config.GetRetentionWindow(), l.now)
+	l.confirmer = confirmation.New(options.GetMembers, options.Connect, confirmationHandler{l}, options.Config.GetRetentionWindow(), options.Config.GrantWindow, l.now)
 	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l}, l.now)
 	l.tracker = selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow, l.router.HasShardPassed)
 	l.enableSites()

@@ -23,6 +23,8 @@ type Confirmation struct {
 	// RetentionWindow is the leader's, or 0. LeaseReduction is by how much the gateway's own exceeds it, which a
 	// Confirmer sets.
 	RetentionWindow, LeaseReduction time.Duration
+	// GrantWindow is the leader's, or 0.
+	GrantWindow time.Duration
 	// Leader is the index of the leader's answer. A Confirmer replaces it by the leader's member id.
 	Leader int
 }
@@ -132,6 +134,7 @@ func (q *Quorum) AddAnswer(member int, answer *genpinv1.ConfirmResponse) (confir
 		q.confirmedAt, q.leader, isNew = newestAt, leader, true
 		confirmation = Confirmation{Publication: leaderAnswer.Publication, NewestAt: newestAt, FreshAt: Never, Leader: leader}
 		confirmation.RetentionWindow = time.Duration(leaderAnswer.RetentionWindowNs)
+		confirmation.GrantWindow = time.Duration(leaderAnswer.GrantWindowNs)
 		staleness := leaderAnswer.Staleness
 		if confirmation.Sources = leaderAnswer.Sources; len(confirmation.Sources.GetSources()) > 0 {
 			staleness = leaderAnswer.EventStaleness

@@ -43,9 +43,9 @@ type record struct {
 // Tracker is a gateway's knowledge of publication.
 type Tracker struct {
 	leaseTTL, grantWindow time.Duration
-	// leaseReduction is that of the latest confirmation.
-	leaseReduction time.Duration
-	hasShardPassed ShardProgressFunc
+	// leaseReduction and leaderGrantWindow are those of the latest confirmation.
+	leaseReduction, leaderGrantWindow time.Duration
+	hasShardPassed                    ShardProgressFunc
 	// siteTiming is nil in a cluster without sites.
 	siteTiming *timing.Profile
 
@@ -150,9 +150,9 @@ func (t *Tracker) forgetFreshness() {
 }
 
 // mayLackDeclaration reports whether OpenStream may have returned, by now, for a source that this gateway has not heard of.
-// That call waits for a gateway without confirmations only for grantWindow.
+// That call waits for a gateway without confirmations only for the coordinators' grant window.
 func (t *Tracker) mayLackDeclaration(now time.Duration) bool {
-	return now-t.findRecord(math.MaxUint64).newestAt > t.grantWindow
+	return now-t.findRecord(math.MaxUint64).newestAt > min(t.grantWindow, cmp.Or(t.leaderGrantWindow, t.grantWindow))
 }
 
 // isSkipped reports whether publication has passed generation without announcing it. Such a generation may hold part of a
@@ -186,7 +186,7 @@ func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
 	}
 	t.isUnconfirmed = false
 	t.ObservePublication(confirmation.Publication)
-	t.leaseReduction = confirmation.LeaseReduction
+	t.leaseReduction, t.leaderGrantWindow = confirmation.LeaseReduction, confirmation.GrantWindow
 	generation := confirmation.Publication.PublishedGeneration
 	if t.historyError != nil || generation == 0 {
 		return

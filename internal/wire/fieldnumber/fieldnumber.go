@@ -13,6 +13,7 @@ const (
 	ConfirmRequestNeedsHead                = 2
 	ConfirmRequestConfirmedID              = 3
 	ConfirmRequestRetentionWindowNs        = 4
+	ConfirmRequestGrantWindowNs            = 5
 	ContextRequestBatchRequests            = 1
 	ContextRequestID                       = 1
 	ContextRequestRequest                  = 3
