@@ -15,6 +15,8 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Staged transactions](staged-transactions.md)
 - [Visibility: from an append to its publication](visibility.md)
 - [Failing the reads that use a lagging source](source-lag.md)
+- [Write sets and markers that cover what is stored](write-sets-and-markers.md)
+- [Fenced calls](fenced-calls.md)
 - [Staleness that covers a source](source-staleness.md)
 - [One replicated format version](format-version.md)
 - [A schema belongs to a generation](schema-by-generation.md)
@@ -27,6 +29,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [The archive, and restoring a lost cluster](archive-and-restore.md)
 - [What a restore discards, and how it treats failures](restore-discards-and-retries.md)
 - [Replaying a read](replay.md)
+- [Increments that are checked against their shard](checked-increments.md)
 - [Erasure](erasure.md)
 - [A cluster that has lost its disks](lost-cluster.md)
 - [Raft: fast failover without spurious elections](raft-elections.md)
@@ -35,6 +38,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Fencing a skipped member (K470)](raft-fence.md)
 - [Membership as a value](membership.md)
 - [Changing members online](raft-membership.md)
+- [Confirming the members before a cold start](confirmed-views.md)
 - [A leader that cannot do its job](leadership-handover.md)
 - [One leadership policy, and timeouts from the round trip](leadership-policy.md)
 - [Replay after a failed fsync](failed-fsync.md)
@@ -73,6 +77,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [The approximate index](approximate-index.md)
 - [Publishing index definitions](index-definitions.md)
 - [Keyword and hybrid search](keyword-search.md)
+- [Search rules that belong to a generation](search-rules-by-generation.md)
 - [Search on real vectors](real-vectors.md)
 - [Separating the records from the search index](record-store.md)
 - [One vector index for the shards of a host](shared-vector-index.md)
@@ -122,6 +127,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Replacing a feature group, and loading files](replacing-a-group.md)
 - [Invalid items, and documents without a vector (K473)](invalid-items.md)
 - [One conversion of values](value-conversion.md)
+- [Each cell keeps its own kind](kinds-of-cells.md)
 - [The end record of a pipe](pipe-end-record.md)
 
 ## Measurements
