@@ -38,7 +38,8 @@ CREATE TABLE contracts_low PARTITION OF contracts FOR VALUES FROM (0) TO (13);
 CREATE TABLE contracts_high PARTITION OF contracts FOR VALUES FROM (13) TO (100);
 CREATE TABLE tariffs (id int PRIMARY KEY, price int);
 CREATE TABLE unmapped (id serial PRIMARY KEY);
-ALTER TABLE lines REPLICA IDENTITY FULL;
+ALTER TABLE lines REPLICA IDENTITY FULL, ADD note text DEFAULT '';
+ALTER TABLE tariffs ADD note text DEFAULT '';
 INSERT INTO clock VALUES (1, -1);
 INSERT INTO lines SELECT i, i FROM generate_series(1, 12) i;
 INSERT INTO contracts SELECT i, i FROM generate_series(1, 24, 2) i;
@@ -279,7 +280,7 @@ var differentialSteps = []differentialStep{
 		d.commitRandomChanges()
 		d.startConnector()
 	}},
-	newStatementStep("cluster", "", "CLUSTER clock USING clock_pkey"),
+	newStatementStep("cluster", "", "CLUSTER lines USING lines_pkey"),
 	newStatementStep("rewrite", "was rewritten", "ALTER TABLE tariffs ALTER price TYPE int USING price + 1"),
 	newStatementStep("dropped partition", "lost a partition",
 		"DROP TABLE contracts_high; CREATE TABLE contracts_high PARTITION OF contracts FOR VALUES FROM (13) TO (100)"),

@@ -24,6 +24,8 @@ type sourceCatalog struct {
 	maxID            uint64
 	// members has, for each table of the mapping, that table and then its descendants, or nothing if it does not exist.
 	members [][]relation
+	// selectsAll has an element for each table of the mapping.
+	selectsAll []bool
 }
 
 // relation is a row of pg_class.
@@ -34,8 +36,11 @@ type relation struct {
 	hasOtherPrimaryKey string
 	// fileID changes when the rows are rewritten, and columnVersion when a column is altered.
 	fileID, columnVersion uint64
-	// lastDefaultColumn is the number of the last column that was added with a default since the last rewrite, or 0.
-	lastDefaultColumn uint64
+	// defaultColumns is the sum of the numbers of the columns that were added with a default since the last rewrite, and
+	// alteredColumns that of the columns which changed in the same transaction as the relation itself.
+	defaultColumns, alteredColumns uint64
+	// typeVersion changes with a column's type or default.
+	typeVersion uint64
 }
 
 // catalogState is what the consumed catalogs have shown.
@@ -45,7 +50,7 @@ type catalogState struct {
 	PreviousCommit uint64 `json:"previous_commit"`
 	// VerifiedCommit is the PreviousCommit of the catalog before. That heartbeat had committed before the last one read.
 	VerifiedCommit uint64 `json:"verified_commit"`
-	// MaxID is the highest id of any table. One with a higher id was created later.
+	// MaxID is the highest id of any table or file. One with a higher id was created later.
 	MaxID        uint64                `json:"max_id"`
 	ShapeByTopic map[string]tableShape `json:"tables"`
 }
@@ -56,6 +61,7 @@ type tableShape struct {
 	FileIDs        uint64 `json:"file_ids"`
 	ColumnVersions uint64 `json:"column_versions"`
 	DefaultColumns uint64 `json:"default_columns,omitzero"`
+	TypeVersions   uint64 `json:"type_versions"`
 	// FullIdentityPosition is the position from which all had REPLICA IDENTITY FULL, or 0 if they do not.
 	FullIdentityPosition uint64 `json:"full_identity_position,omitzero"`
 }
@@ -105,15 +111,15 @@ func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 	relationByName := map[string]relation{}
 	childrenByID := map[uint64][]relation{}
 	for _, line := range parsed.Tables {
-		const fieldCount = 9
+		const fieldCount = 11
 		fields := strings.SplitN(line, " ", fieldCount)
 		var r relation
 		_, err := fmt.Sscan(line, &r.id, &r.parentID, &r.kind, &r.identity, &r.hasOtherPrimaryKey, &r.fileID, &r.columnVersion,
-			&r.lastDefaultColumn)
+			&r.defaultColumns, &r.alteredColumns, &r.typeVersion)
 		if err != nil || len(fields) < fieldCount {
 			return nil
 		}
-		catalog.maxID = max(catalog.maxID, r.id)
+		catalog.maxID = max(catalog.maxID, r.id, r.fileID)
 		relationByName[fields[fieldCount-1]] = r
 		childrenByID[r.parentID] = append(childrenByID[r.parentID], r)
 	}
@@ -124,12 +130,9 @@ func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 		}
 		for index := 0; index < len(members) && len(members) <= len(parsed.Tables); index++ {
 			members = append(members, childrenByID[members[index].id]...)
-			if !c.mapper.Tables[tableIndex].Named.SelectsAll {
-				// A named column that a row lacks has marked its items.
-				members[index].lastDefaultColumn = 0
-			}
 		}
 		catalog.members = append(catalog.members, members)
+		catalog.selectsAll = append(catalog.selectsAll, c.mapper.Tables[tableIndex].Named.SelectsAll)
 	}
 	return catalog
 }
@@ -186,10 +189,12 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 		case slices.ContainsFunc(members, func(r relation) bool { return r.identity == "i" && r.hasOtherPrimaryKey == "t" }):
 			cause = "has REPLICA IDENTITY USING INDEX, so its deletes lack the primary key; give it DEFAULT or FULL"
 		case isSaved && older.IDs != saved.IDs:
-			cause = "was replaced, or has gained or lost a partition with its rows; finish that change"
-		case isSaved && older.FileIDs != saved.FileIDs && older.ColumnVersions != saved.ColumnVersions:
+			cause = "was replaced, or has gained or lost a partition that may have rows; finish that change"
+		case isSaved && older.FileIDs != saved.FileIDs && older.ColumnVersions != saved.ColumnVersions &&
+			!hasOnlyStoredDefaults(members, previous.MaxID, saved):
 			cause = "was rewritten by an ALTER TABLE, which may have changed its values; finish that change"
-		case isSaved && older.DefaultColumns > saved.DefaultColumns:
+		case isSaved && catalog.selectsAll[index] && older.DefaultColumns > saved.DefaultColumns:
+			// A named column that a row lacks has marked its items.
 			cause = "has a new column with a default, which no record gives its rows; finish that change"
 		}
 		if cause != "" {
@@ -211,6 +216,19 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 	return nil
 }
 
+// hasOnlyStoredDefaults reports whether the rewrites since saved have changed only the columns that were added with a
+// default, and not their types. VACUUM FULL and CLUSTER do that, because they store those defaults in the rows.
+func hasOnlyStoredDefaults(members []relation, maxID uint64, saved tableShape) bool {
+	var alteredColumns uint64
+	for _, member := range members {
+		if member.id <= maxID && member.fileID > maxID {
+			alteredColumns += member.alteredColumns
+		}
+	}
+	older := computeShape(members, maxID)
+	return alteredColumns > 0 && older.DefaultColumns+alteredColumns == saved.DefaultColumns && older.TypeVersions == saved.TypeVersions
+}
+
 // partitionedKind is the relkind of a partitioned table.
 const partitionedKind = "p"
 
@@ -221,7 +239,8 @@ func computeShape(members []relation, maxID uint64) (shape tableShape) {
 			shape.IDs += member.id
 			shape.FileIDs += member.fileID
 			shape.ColumnVersions += member.columnVersion
-			shape.DefaultColumns += member.lastDefaultColumn
+			shape.DefaultColumns += member.defaultColumns
+			shape.TypeVersions += member.typeVersion
 		}
 	}
 	return shape

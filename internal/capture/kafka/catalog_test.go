@@ -43,23 +43,26 @@ func (f *catalogFixture) addHeartbeat(previousCommit int, publishesViaRoot bool,
 
 func TestDDLThatChangesRowsStopsCapture(t *testing.T) {
 	const (
-		plain       = "10 0 r d t 10 5 0 public.d"
-		partitioned = "10 0 p d t 0 5 0 public.d,11 10 r d t 11 5 0 public.d1"
-		other       = ",20 0 r d t 20 5 0 public.other table"
+		plain       = "10 0 r d t 10 5 0 0 1 public.d"
+		partitioned = "10 0 p d t 0 5 0 0 1 public.d,11 10 r d t 11 5 0 0 1 public.d1"
+		other       = ",20 0 r d t 20 5 0 0 1 public.other table"
 	)
 	for name, test := range map[string]struct{ before, after, expected string }{
-		"new table":      {plain, plain + other, ""},
-		"new column":     {plain, "10 0 r d t 10 9 0 public.d", ""},
-		"new default":    {plain, "10 0 r d t 10 9 3 public.d", "with a default"},
-		"vacuum":         {plain, "10 0 r d t 30 5 0 public.d", ""},
-		"new partition":  {partitioned, partitioned + ",12 10 r d t 12 6 0 public.d2", ""},
-		"index identity": {plain, "10 0 r i t 10 5 0 public.d", "USING INDEX"},
-		"drop":           {plain + other, other[1:], "does not exist"},
-		"swap":           {plain + other, "20 0 r d t 20 5 0 public.d", "was replaced"},
-		"rewrite":        {plain, "10 0 r d t 30 9 0 public.d", "was rewritten"},
-		"inheritance":    {plain, plain + ",11 10 r d t 11 5 0 public.d1", "inheriting"},
-		"detach":         {partitioned, "10 0 p d t 0 5 0 public.d,11 0 r d t 11 5 0 public.d1", "lost a partition"},
-		"attach":         {partitioned + other, partitioned + ",20 10 r d t 20 5 0 public.d2", "gained or lost"},
+		"new table":                  {plain, plain + other, ""},
+		"new column":                 {plain, "10 0 r d t 10 9 0 0 1 public.d", ""},
+		"new default":                {plain, "10 0 r d t 10 9 3 0 1 public.d", "with a default"},
+		"stored default":             {"10 0 r d t 10 5 3 3 1 public.d", "10 0 r d t 30 9 0 3 1 public.d", ""},
+		"default and another column": {"10 0 r d t 10 5 3 3 1 public.d", "10 0 r d t 30 9 0 5 1 public.d", "was rewritten"},
+		"default and its type":       {"10 0 r d t 10 5 3 3 1 public.d", "10 0 r d t 30 9 0 3 2 public.d", "was rewritten"},
+		"vacuum":                     {plain, "10 0 r d t 30 5 0 0 1 public.d", ""},
+		"new partition":              {partitioned, partitioned + ",12 10 r d t 12 6 0 0 1 public.d2", ""},
+		"index identity":             {plain, "10 0 r i t 10 5 0 0 1 public.d", "USING INDEX"},
+		"drop":                       {plain + other, other[1:], "does not exist"},
+		"swap":                       {plain + other, "20 0 r d t 20 5 0 0 1 public.d", "was replaced"},
+		"rewrite":                    {plain, "10 0 r d t 30 9 0 0 1 public.d", "was rewritten"},
+		"inheritance":                {plain, plain + ",11 10 r d t 11 5 0 0 1 public.d1", "inheriting"},
+		"detach":                     {partitioned, "10 0 p d t 0 5 0 0 1 public.d,11 0 r d t 11 5 0 0 1 public.d1", "lost a partition"},
+		"attach":                     {partitioned + other, partitioned + ",20 10 r d t 20 5 0 0 1 public.d2", "gained or lost"},
 	} {
 		f := newCatalogFixture(t)
 		require.NoError(t, f.addHeartbeat(90, true, test.before), name)
@@ -75,13 +78,13 @@ func TestDDLThatChangesRowsStopsCapture(t *testing.T) {
 func TestCommitIsVerifiedByTheSecondHeartbeatAfterIt(t *testing.T) {
 	f := newCatalogFixture(t)
 	for index, previousCommit := range []int{80, 90, 110, 120} {
-		require.NoError(t, f.addHeartbeat(previousCommit, true, "10 0 r d t 10 5 0 public.d"))
+		require.NoError(t, f.addHeartbeat(previousCommit, true, "10 0 r d t 10 5 0 0 1 public.d"))
 		require.Equal(t, index == 3, f.isVerified(&change{logPosition: 110}), previousCommit)
 	}
 }
 
 func TestHeartbeatWithoutAPreviousCommitShowsLostOffsets(t *testing.T) {
 	f := newCatalogFixture(t)
-	require.NoError(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 0 public.d"))
-	require.ErrorContains(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 0 public.d"), "without offsets and without a snapshot")
+	require.NoError(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 0 0 1 public.d"))
+	require.ErrorContains(t, f.addHeartbeat(0, true, "10 0 r d t 10 5 0 0 1 public.d"), "without offsets and without a snapshot")
 }

@@ -267,8 +267,8 @@ func (c *converter) convertPlainRecord(
 	case hasEnvelope(object):
 		return record.NewInvalidError("the record has Debezium's envelope, unlike the topic's first record")
 	}
-	if table.LacksEveryColumn(object) {
-		return record.NewInvalidError("the record has none of the fields %q", table.Named.All)
+	if record.FindField(object.Fields, "payload") != nil && table.LacksEveryColumn(object) {
+		return record.NewInvalidError(`the record has none of the fields %q, and its "payload" is not Kafka Connect's`, table.Named.All)
 	}
 	var key record.Object
 	isMissing := func(name string) bool { return record.FindField(object.Fields, name) == nil }

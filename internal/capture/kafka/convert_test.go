@@ -287,7 +287,8 @@ func TestFormsOfAPlainRecord(t *testing.T) {
 		{"1", `{` + schema + `, "payload": {"id": 1}}`, `^MarkInvalid "d-1970-01": .*give different ids`},
 		{"007", `{"id": 7}`, `^MarkInvalid "d-7": .*give different ids`},
 		{"7", `{"id": 7.0}`, "^PutNode$"},
-		{"7", `{"error": "x"}`, `^MarkInvalid "d-7": the record has none of the fields`},
+		{"7", `{"name": "x"}`, "^PutNode$"},
+		{"7", `{"payload": {"calls": 1}}`, `^MarkInvalid "d-7": the record has none of the fields`},
 	} {
 		require.Regexp(t, test.expected, describeChange(t, c, test.key, test.value), test)
 	}
