@@ -21,3 +21,15 @@ Debezium's records give `money` as a decimal and `hstore` as JSON, without a tra
 **Left as it is.** A boolean in an id or a string feature is `t` from PostgreSQL and `true` from Kafka. Changing either would orphan stored items.
 
 **Test.** `TestAwkwardValuesGiveTheSameItemsFromEverySource` reads 37 values of 10 types as a feature, a property and a label. It compares PostgreSQL capture with Debezium's snapshot and log, Avro, CSV, JSON Lines and Parquet.
+
+**Cost.** CPU time of `genpin load --group` in µs for each row: 2 million rows with an id, two doubles, an integer and a string. The versions ran alternately on a busy machine, with `GOMAXPROCS=4`.
+
+| Format | Before, three runs | After, three runs |
+|---|---|---|
+| Parquet | 5.8, 5.6, 4.8 | 5.8, 5.3, 4.7 |
+| CSV | 5.9, 5.6, 4.2 | 7.2, 6.8, 5.7 |
+| JSON Lines | 8.0, 8.3, 6.0 | 9.1, 8.5, 6.7 |
+
+The text formats now classify each cell in every pass, and parse and print each number of more than 15 characters to see whether it is a float. That work is in the parallel converters. Each load took 12 to 22 s, in both versions.
+
+**Saved forms of CSV.** 73 variants of one file, as spreadsheets and people save them, gave no misread value. Lines that end with CR alone, title rows and thousands separators are refused with their cause.

@@ -16,7 +16,7 @@ One backfill is the primary. It begins first and ends last, the others are named
 Chunks end at 4 MiB, and the position counts events. A failed check and a permanent error cancel the backfills. An interruption no longer aborts their end.
 The command also waits for the publication, for at most `--timeout`.
 
-**Cost.** The store's one backfill is taken during the check too. A refused `--replace` of a group adds 25 bytes to the schema, and a sweep.
+**Cost.** The store's one backfill is taken during the check too, and stays taken for an hour if the command is killed then and not repeated. A refused `--replace` of a group adds 25 bytes to the schema, and a sweep.
 
 **Still open (K1630).** Writes are recorded only once a backfill is open, so two cases remain:
 
@@ -27,4 +27,4 @@ The command also waits for the publication, for at most `--timeout`.
 A replacement takes effect at its end, so it replaces the live writes before that. A replacement of documents can keep one that another producer writes meanwhile:
 a second listing would only shorten that interval, because a commit has no precondition.
 
-**Tests.** `test/simulation/load_backfills_test.go`. The script of K1352 wrote to the loaded group as soon as both backfills were open, which is now before the group exists. Its copy adds the group first.
+**Tests.** `test/simulation/load_backfills_test.go`, and for K1630 a script in `test/knownissues`. The script of K1352 wrote to the loaded group as soon as both backfills were open, which is now before the group exists. Its copy adds the group first.

@@ -17,4 +17,6 @@
 | K1425 | A partition's name stayed escaped | Only its value was decoded | Both are | `TestPartitionNameIsUnescaped` |
 | K1662 | A removed input left its backfill open | Only a changed file was `ErrInputChanged` | So are a missing file, and S3's 404 and 416 | `TestChangedInputFailsTheRead` |
 
+K1423 is not complete. A Snappy page of version 2 that has only nulls, and so no bytes, is still refused, now as unreadable: parquet-go decompresses it, and takes no other codec.
+
 Two tests expected the old behaviour, and were corrected: the spreadsheet's cell had CRLF and expected LF, and a JSON number was expected to become a string beside a text in another file.
