@@ -137,7 +137,7 @@ func (s *backfillSet) abandon(ctx context.Context, cause error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.CallTimeout)
 	defer cancel()
 	primary, err := s.Client.BeginBackfill(ctx, s.states[0].Store, s.states[0].Name)
-	if err == nil && len(primary.ResumePosition) == 0 {
+	if apierror.GetReason(err) == apierror.BackfillEnded || err == nil && len(primary.ResumePosition) == 0 {
 		_, err = s.end(ctx, true)
 	}
 	return errors.Join(cause, err)

@@ -194,8 +194,8 @@ func (l *loader) bindColumns(onInvalid func(outcome string, cause error)) (*mapp
 	return binding, binding.ReserveFileKeys()
 }
 
-// planBackfills sets keySpaces and, unless the load replaces documents, backfills. Their name has the files' sizes,
-// which are known before the first read and survive a copy.
+// planBackfills sets keySpaces and, unless the load replaces documents, backfills. Their name has the files' base
+// names and sizes, which are known before the first read and survive a copy.
 func (l *loader) planBackfills(input tablefile.Input) error {
 	outline, err := l.SelectMapping(nil)
 	if err != nil {
@@ -210,7 +210,7 @@ func (l *loader) planBackfills(input tablefile.Input) error {
 	stores = slices.Compact(stores)
 	// They end in the opposite order.
 	slices.Reverse(stores)
-	identity := fmt.Sprint(l.IsReplacement, outline.FormatDefinition(), input.ListFileSizes())
+	identity := fmt.Sprint(l.IsReplacement, outline.FormatDefinition(), input.DescribeFiles())
 	backfills := &backfillSet{Options: &l.Options, stores: stores, namePrefix: fmt.Sprintf("load-%016x", xxhash.Sum64String(identity))}
 	switch {
 	case !l.IsReplacement:

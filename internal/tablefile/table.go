@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -55,12 +56,12 @@ func ListInput(ctx context.Context, locations []string) (input Input, err error)
 	return input, nil
 }
 
-// ListFileSizes returns the bytes of each file, in the order in which they are read.
-func (i Input) ListFileSizes() (sizes []int64) {
+// DescribeFiles returns the base name and the size of each file, in the order in which they are read.
+func (i Input) DescribeFiles() (descriptions []string) {
 	for _, input := range i.files {
-		sizes = append(sizes, input.size)
+		descriptions = append(descriptions, fmt.Sprint(filepath.Base(input.name), " ", input.size))
 	}
-	return sizes
+	return descriptions
 }
 
 // Inspect reads the metadata of Parquet files, and all of other files.

@@ -1,4 +1,4 @@
-# K1351, K1352, K1414, K1630: `load` undid live writes, and blocked its store
+# K1351, K1352, K1414, K1630, K1725: `load` undid live writes, and blocked its store
 
 **Found** by testers (models) on real processes.
 
@@ -10,11 +10,14 @@
 
 **Causes.** The digest of the rows named the backfills, so they began after two passes over the input. Each store numbered its backfills by itself. A chunk was a batch, which counts only the cells.
 
-**Fix.** The name has only what is known before the first read: the mapping and the files' sizes. Paths and modification times were rejected, because a job that downloads its file again would not resume.
-The digest moved to the resume position. An empty first chunk claims the backfill for it, so a load of other rows with the same sizes waits.
+**Fix.** The name has only what is known before the first read: the mapping, and the files' base names and sizes. Directories and modification times were rejected, because a job that downloads its file again would not resume.
+The digest moved to the resume position. An empty first chunk claims the backfill for it, so a load of other rows with the same name waits.
 One backfill is the primary. It begins first and ends last, the others are named after it, and its last chunk says that all stores are staged.
 Chunks end at 4 MiB, and the position counts events. A failed check and a permanent error cancel the backfills. An interruption no longer aborts their end.
 The command also waits for the publication, for at most `--timeout`.
+
+The first version had only the sizes. A tester (a model) then showed that two parts of equal size shared a backfill, and the one with a bad row cancelled it for both (K1725).
+That still fails the other load if the base names are equal too. Beginning again instead would drop the record of the live writes.
 
 **Cost.** The store's one backfill is taken during the check too, and stays taken for an hour if the command is killed then and not repeated. A refused `--replace` of a group adds 25 bytes to the schema, and a sweep.
 

@@ -186,3 +186,40 @@ func TestLoadSplitsABatchWhoseEventsExceedARequest(t *testing.T) {
 		}
 	})
 }
+
+func TestLoadWithABadRowDoesNotCancelAnotherOfTheSameSize(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		badPath := e.writeFile("part-2.csv", "id,text\n0;file\n")
+		_, err := e.runObservedLoad(e.T.Context(), e.writeFile("part-1.csv", "id,text\n0,file\n"), twoStoreMapping, false, func(activity string) {
+			if activity == "checking" {
+				ctx, cancel := context.WithTimeout(e.T.Context(), 5*time.Second)
+				defer cancel()
+				_, err := e.runObservedLoad(ctx, badPath, twoStoreMapping, false, func(string) {})
+				require.Error(e.T, err)
+			}
+		})
+		require.NoError(e.T, err)
+	})
+}
+
+// warningRecorder is a load.Progress that keeps the warnings.
+type warningRecorder struct {
+	phaseObserver
+	warnings []string
+}
+
+func (r *warningRecorder) Warn(message string) { r.warnings = append(r.warnings, message) }
+
+func TestLoadWithoutTheScopeAdminWaitsForThePublication(t *testing.T) {
+	runTeamTest(t, "streams: [load-*], feature_groups: [state]", func(e teamTest) {
+		file, err := mapping.Parse("mapping.yaml", []byte(`tables: [{table: t, features: [{group: state, id: "{id}", columns: [of]}]}]`))
+		require.NoError(e.T, err)
+		recorder := &warningRecorder{phaseObserver: func(string) {}}
+		_, err = load.Run(e.T.Context(), load.Options{
+			Client: e.team, CallTimeout: time.Minute, Locations: []string{e.writeFile("rows.csv", "id,of\n0,file\n")}, Progress: recorder,
+			SelectMapping: func([]string) (*mapping.Table, error) { return file.Tables[0], nil },
+		})
+		require.NoError(e.T, err)
+		require.Empty(e.T, recorder.warnings)
+	})
+}
