@@ -50,6 +50,10 @@ func (c *cellConverter) convertCell(source cell) (value mapping.Value, kind mapp
 	switch {
 	case found&anyIntegerSyntax != 0:
 		value.Text = trimSpaces(value.Text)
+		if string(value.Text) == "-0" {
+			// An id takes an integer's text as it is.
+			return value, mapping.Float64, nil
+		}
 		return value, mapping.Integer, nil
 	case found&(float32Syntax|float64Syntax) != 0:
 		kind = mapping.Float64

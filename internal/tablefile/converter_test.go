@@ -139,3 +139,11 @@ func TestPartitionNameIsUnescaped(t *testing.T) {
 	putFile(t, filepath.Join(directory, "r%C3%A9gion=Nord", "discount=50%", "rows"), "id\n1\n")
 	requireNodes(t, `[{"id": 1, "région": "Nord", "discount": "50%"}]`, "id", directory)
 }
+
+func TestNegativeZeroIsTheIDZero(t *testing.T) {
+	for _, content := range []string{"id\n-0\n", "id\n-0\n1.0\n", `{"id": -0}`} {
+		events, _, err := readEvents(t, `nodes: [{type: n, id: "x-{id}"}]`, nil, writeFile(t, content))
+		require.NoError(t, err)
+		assert.Equal(t, "x-0", events[0].GetPutNode().GetId(), content)
+	}
+}

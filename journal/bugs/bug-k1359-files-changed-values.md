@@ -19,4 +19,6 @@
 
 K1423 is not complete. A Snappy page of version 2 that has only nulls, and so no bytes, is still refused, now as unreadable: parquet-go decompresses it, and takes no other codec.
 
+With a kind for each value, `-0` in a column of floats became the id `-0` instead of `0`. It is now `0` in every column of numbers (`TestNegativeZeroIsTheIDZero`).
+
 Two tests expected the old behaviour, and were corrected: the spreadsheet's cell had CRLF and expected LF, and a JSON number was expected to become a string beside a text in another file.
