@@ -38,4 +38,12 @@ The list is not required, so that a connector with the earlier heartbeat keeps w
 
 ## Cost
 
-COST
+`BenchmarkCapture` with 600,000 records, alternately before and after, with 4 threads on a machine whose load was above 100:
+
+| Records | CPU before, µs/event | After | Events/s before | After |
+|---|---|---|---|---|
+| JSON | 18.9; 17.5; 16.4 | 20.9; 20.5; 21.9 | 167,000; 120,000; 111,000 | 115,000; 125,000; 108,000 |
+| Debezium | 26.3; 25.8; 26.2 | 26.9; 26.5; 28.7 | 97,000; 76,000; 88,000 | 88,000; 63,000; 78,000 |
+
+Plain records cost a fifth more, for the comparison with their keys, and Debezium's 5%. The rates say little at that load. Scaled by CPU time, the rates of an
+[idle machine](kafka-capture.md#throughput) would be 285,000 and 265,000 events/s. The benchmark has no catalogs. A commit becomes visible after two heartbeats instead of at once.

@@ -15,5 +15,6 @@ Independent testers (models) found each with real brokers. The clocks and the mi
 | K1350 | With `independent_records`, a missing topic was an empty table | It is refused | none |
 
 - **K1341, K1342, K1057 and K1058** were fixed by the snapshot's counts and the earlier work on previous values. Their reproductions pass with the documented settings.
+- **K1724,** found by a tester of the fix of K1343: a broker with a replaced disk counted as behind for 5 minutes, while the controller listed its predecessor. Any entry with its id now counts (`leaders_test.go`).
 - **Rejected for K1343:** asking the followers. One that hangs would fail reads until it leaves the in-sync set. **Cost:** reads of plain topics fail while Kafka's controllers have no quorum.
 - **Rejected for K1344:** ordering by the source's positions. A delete can be delayed without bound, so that needs a saved position for every item. Transactions give the right value.

@@ -190,6 +190,8 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 			cause = "has REPLICA IDENTITY USING INDEX, so its deletes lack the primary key; give it DEFAULT or FULL"
 		case isSaved && older.IDs != saved.IDs:
 			cause = "was replaced, or has gained or lost a partition that may have rows; finish that change"
+		case isSaved && older.FileIDs != saved.FileIDs && members[0].kind == partitionedKind:
+			cause = "has a partition that was truncated or rewritten, which the database does not publish; finish that change"
 		case isSaved && older.FileIDs != saved.FileIDs && older.ColumnVersions != saved.ColumnVersions &&
 			!hasOnlyStoredDefaults(members, previous.MaxID, saved):
 			cause = "was rewritten by an ALTER TABLE, which may have changed its values; finish that change"

@@ -54,6 +54,7 @@ func TestDDLThatChangesRowsStopsCapture(t *testing.T) {
 		"stored default":             {"10 0 r d t 10 5 3 3 1 public.d", "10 0 r d t 30 9 0 3 1 public.d", ""},
 		"default and another column": {"10 0 r d t 10 5 3 3 1 public.d", "10 0 r d t 30 9 0 5 1 public.d", "was rewritten"},
 		"default and its type":       {"10 0 r d t 10 5 3 3 1 public.d", "10 0 r d t 30 9 0 3 2 public.d", "was rewritten"},
+		"truncated partition":        {partitioned, strings.Replace(partitioned, "t 11", "t 30", 1), "truncated"},
 		"vacuum":                     {plain, "10 0 r d t 30 5 0 0 1 public.d", ""},
 		"new partition":              {partitioned, partitioned + ",12 10 r d t 12 6 0 0 1 public.d2", ""},
 		"index identity":             {plain, "10 0 r i t 10 5 0 0 1 public.d", "USING INDEX"},

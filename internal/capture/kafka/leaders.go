@@ -69,16 +69,26 @@ func (l *barrierLister) confirmLeader(ctx context.Context, brokerID int32) error
 		if requiredOffset < 0 {
 			requiredOffset = quorum.HighWatermark
 		}
-		isBehind := func(replica kmsg.DescribeQuorumResponseTopicPartitionReplicaState) bool {
-			return replica.ReplicaID == brokerID && replica.LogEndOffset < requiredOffset
-		}
-		if !slices.ContainsFunc(slices.Concat(quorum.CurrentVoters, quorum.Observers), isBehind) {
+		if !isBehind(slices.Concat(quorum.CurrentVoters, quorum.Observers), brokerID, requiredOffset) {
 			return nil
 		}
 		if err := wait.Sleep(ctx, confirmationDelay); err != nil {
 			return err
 		}
 	}
+}
+
+// isBehind reports whether replicas has brokerID, and only below requiredOffset. The controller goes on listing a broker
+// whose disk was replaced, beside its successor.
+func isBehind(replicas []kmsg.DescribeQuorumResponseTopicPartitionReplicaState, brokerID int32, requiredOffset int64) bool {
+	isListed := false
+	for _, replica := range replicas {
+		if replica.ReplicaID == brokerID && replica.LogEndOffset >= requiredOffset {
+			return false
+		}
+		isListed = isListed || replica.ReplicaID == brokerID
+	}
+	return isListed
 }
 
 // checkQuorumSupport returns requestErr as a transient error, or nil if the broker lacks the request, as without KRaft.
