@@ -89,7 +89,12 @@ func TestStoppedSourceFailsOnlyTheReadsOfItsData(t *testing.T) {
 	c := startCluster(t, cluster.Shape{})
 	producer := c.startCRM()
 	stopFollowing := c.followIdleSource(producer)
-	healthy := c.waitForAnswer(newGroupRead())
+	// The lag is unknown between the stream's first write and its first marker, so that marker must be published.
+	barrier, err := c.client.Append(c.ctx, newNode("barrier", ""))
+	require.NoError(t, err)
+	healthyRead := newGroupRead()
+	healthyRead.SessionToken = barrier.SessionToken
+	healthy := c.waitForAnswer(healthyRead)
 	require.NoError(t, producer.SetSourceStatus(c.ctx, "the slot is gone"))
 	stopTime := stopFollowing()
 
