@@ -25,9 +25,9 @@ The old tests ran under the race detector on six cores beside 12 busy threads, a
 
 | Test | Cause, and its evidence | Change | Result |
 |---|---|---|---|
-| `TestManyPartitionsDoNotFillTheDisk` | One deadline for 4 s of CPU time. With a quarter of a core it ends after 17 s. In CI an append missed the deadline; a stalled trim would have failed in the wait for `DISK_FULL` to end | Simulated | 5 of 5 |
+| `TestManyPartitionsDoNotFillTheDisk` | One deadline for 4 s of CPU time. With a quarter of a core it ends after 17 s. The log of CI has no warning of a full disk, so no trim had stalled | Simulated | 5 of 5 |
 | `TestFollowerWithSmallDiskCatchesUpAfterTheTrim` | 7 s of CPU time; 31 s with a quarter of a core. In CI it was still appending, and had not begun to wait for the follower | Simulated | 5 of 5 |
-| `TestSpanWaitsForTheCoordinatorsAndSurvivesPowerLoss` | 8 s of CPU time; 37 s. In CI it had passed both power losses and the last append | Simulated | 5 of 5 |
+| `TestSpanWaitsForTheCoordinatorsAndSurvivesPowerLoss` | 8 s of CPU time; 37 s. In CI it had passed both power losses, and was in its last append | Simulated | 5 of 5 |
 | `TestSubscriberCatchesUpThroughTheArchiveAfterFailovers` | 28 s of CPU time; it passes after 91 s | Simulated | 5 of 5 |
 | `TestTrimmingKeepsEverythingAfterTheTrimGeneration` | 12 s of CPU time; 36 s | Simulated | 5 of 5 |
 | `TestLargeEntryCrossesSlowRaftConnections`, `TestRestartOfAMinorityNeedsNeitherAnEpochNorTheLocation`, `TestChunkOfAnUncommittedDraftIsAdmittedAfterTheHeadCheck` | **Not reproduced:** they passed in 15, 7 and 4 s. Starvation is inferred from the same deadline, and from no stall on the simulated clock | Simulated | 5 of 5 each |
