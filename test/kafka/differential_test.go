@@ -340,7 +340,7 @@ func TestRandomChangesAndFaults(t *testing.T) {
 		step.run(d)
 		d.commitRandomChanges()
 		stopCause := d.waitForLastCommit()
-		if isRowLost := strings.Contains(stopCause, "without its new row"); !isRowLost {
+		if isLostByConnector := strings.Contains(stopCause, "no setting prevents that"); !isLostByConnector {
 			require.Equal(t, step.expectedStop != "", stopCause != "", stopCause)
 			require.Contains(t, stopCause, step.expectedStop)
 		}

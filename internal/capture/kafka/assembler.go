@@ -39,6 +39,9 @@ type openTransaction struct {
 	changeCounts []int64
 	// numberingTime is the connector's time from which changes have the numbers that changeCounts refers to, or 0.
 	numberingTime int64
+	// overlapPosition is the previous commit if that lies within the transaction, and the connector has resumed it without
+	// another BEGIN. It is 0 otherwise.
+	overlapPosition uint64
 	// minPreviousCommit is 0, or the position below which a change's previous commit shows a repetition.
 	minPreviousCommit uint64
 	tables            []tableProgress
@@ -52,6 +55,8 @@ type tableProgress struct {
 	count        int64
 	laterNumbers map[int64]bool
 	maxPosition  uint64
+	// lastEarlyNumber is the highest number up to the overlapPosition, and firstLateNumber the lowest after it, or 0.
+	lastEarlyNumber, firstLateNumber int64
 }
 
 // version orders the changes of an item. A transaction can write a unique value before an earlier one has released it,
@@ -123,6 +128,11 @@ func (a *assembler) takeChange(head *change) (isNew bool, err error) {
 		progress.addNumber(head.number)
 	}
 	progress.maxPosition = max(progress.maxPosition, head.logPosition)
+	if head.logPosition <= open.overlapPosition {
+		progress.lastEarlyNumber = max(progress.lastEarlyNumber, head.number)
+	} else {
+		progress.firstLateNumber = min(cmp.Or(progress.firstLateNumber, head.number), head.number)
+	}
 	if head.half != 0 {
 		a.addHalf(head)
 	}
@@ -208,8 +218,27 @@ func (t *openTransaction) findIncompleteTable() int {
 	return -1
 }
 
+// mayLackStart reports whether the connector may have skipped the changes up to t.overlapPosition. The offset of a BEGIN
+// has the previous commit's position, and a connector that resumes there takes a change with that position for the last
+// one that it has written. It then numbers the following ones from 1.
+func (t *openTransaction) mayLackStart() bool {
+	hasEarlyChange := false
+	for index, progress := range t.tables {
+		isRenumbered := progress.firstLateNumber != 0 && progress.firstLateNumber <= progress.lastEarlyNumber
+		if progress.lastEarlyNumber > 0 && (isRenumbered || t.changeCounts[index] < progress.lastEarlyNumber) {
+			return true
+		}
+		hasEarlyChange = hasEarlyChange || progress.lastEarlyNumber > 0
+	}
+	return !hasEarlyChange
+}
+
 // finishTransaction follows the reading of each table. It closes the transactions if all are complete.
 func (a *assembler) finishTransaction() (isComplete bool, err error) {
+	if a.current.overlapPosition != 0 && a.current.mayLackStart() {
+		return false, fmt.Errorf("the connector has resumed transaction %s, and may have skipped its changes up to position "+
+			"%d of the database; no setting prevents that%s", a.current.id, a.current.overlapPosition, snapshotRemedy)
+	}
 	a.incomplete = slices.DeleteFunc(a.incomplete, func(t *openTransaction) bool { return t.findIncompleteTable() < 0 })
 	if len(a.incomplete) > 0 {
 		return false, nil

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -82,5 +83,24 @@ func TestDeleteOfDefaultsIsAppliedIfTheCatalogShowsTheFullIdentity(t *testing.T)
 			Position: 300, VerifiedCommit: 200, ShapeByTopic: map[string]tableShape{"devices": {FullIdentityPosition: fullPosition}},
 		}
 		require.Equal(t, isCommitted, runSequencer(saved, nil, newTransactionLog(1), []change{row}) == "commit", fullPosition)
+	}
+}
+
+func TestResumedTransactionNeedsItsChangesFromBeforeThePreviousCommit(t *testing.T) {
+	const stop = "^stopped: .*may have skipped"
+	for name, test := range map[string]struct {
+		changeCount int64
+		table       []change
+		expected    string
+	}{
+		"continued":      {2, []change{newRowChange(1, 45), newRowChange(2, 60)}, "^commit$"},
+		"all skipped":    {0, nil, stop},
+		"start skipped":  {1, []change{newRowChange(1, 60)}, stop},
+		"middle skipped": {1, []change{newRowChange(1, 45), newRowChange(1, 60)}, stop},
+		"rest skipped":   {0, []change{newRowChange(1, 45)}, stop},
+	} {
+		log := slices.Insert(newTransactionLog(test.changeCount), 1, change{kind: resumeKind, readTime: 1})
+		log[0].logPosition = 45
+		require.Regexp(t, test.expected, runSequencer(afterTransaction5, nil, log, test.table), name)
 	}
 }

@@ -49,7 +49,9 @@ type transactionSequencer struct {
 	isInterrupted bool
 	// renumberedIDs has those of positions.Unended whose BEGIN the connector has repeated since it last started.
 	renumberedIDs []string
-	assembler     assembler
+	// lastBegin is the last BEGIN that was no repetition.
+	lastBegin change
+	assembler assembler
 	// isReading is true while the changes of the transaction whose END is the head of log are read.
 	isReading bool
 
@@ -170,6 +172,7 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 			s.isInterrupted = true
 			s.renumberedIDs = append(s.renumberedIDs, head.transactionID)
 		default:
+			s.lastBegin = *head
 			s.positions.Unended = append(slices.Clip(s.positions.Unended), head.transactionID)
 		}
 		s.log.pop()
@@ -285,6 +288,8 @@ func (s *transactionSequencer) openTransactions(end *change) {
 	ended := &openTransaction{id: end.transactionID, changeCounts: end.changeCounts}
 	if slices.Contains(s.renumberedIDs, ended.id) {
 		ended.numberingTime = s.runStartTime
+	} else if s.isInterrupted && s.lastBegin.transactionID == ended.id && s.lastBegin.logPosition < s.positions.Applied {
+		ended.overlapPosition = s.positions.Applied
 	}
 	s.assembler.addTransaction(ended, len(s.tables))
 	s.positions.Unended = nil
