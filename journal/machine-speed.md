@@ -41,7 +41,7 @@ The old tests ran under the race detector on six cores beside 12 busy threads, a
 | `TestLostClusterIsRestoredTwice` | At 25 runnable threads for each core, four runs reached their second round and then the deadline, at three different steps. **Its failure other than by a timeout was not reproduced** | None | 5 of 5 |
 | `TestSchedules/shard-outage` | A read may fall back only within `grant_window`, 10 s. A slow run reached that step 11.1 s after the kill, and then waited for ever | Under the race detector the window is 10 times as long, like the other times. It runs alone | 4 of 5, twice: `OVERLOADED` |
 | `TestRollingUpgradeUnderLoad` | One run met [K1592](bugs/bug-k1592-schema-fetch-forgets-moved-shards.md). Others complete the upgrade, but a starved gateway refuses reads | Fixed in the product. With the race detector it runs alone | **1 of 4** upgrades |
-| `TestSchedules/misbehaving-clients`, `TestSchedules/overload` | **Not traced.** They measure what one client's CPU time does to the others, and `overload` sends a multiple of the capacity that it has just measured | They run alone, also of the other schedules | Not run five times |
+| `TestSchedules/misbehaving-clients`, `TestSchedules/overload` | **Not traced.** They measure what one client's CPU time does to the others, and `overload` sends a multiple of the capacity that it has just measured | They run alone, also of the other schedules | One run each, which passed. It has ten times the timeouts, as always under the race detector |
 
 The last four send reads at a fixed rate, and tolerate no refusal or no timeout. A cluster that lacks the CPU time for that rate must refuse or delay reads, so no correct cluster passes them under every load.
 They need old releases, real processes or real CPU time, so CI gives them the machine. `shard-outage` is also simulated.
