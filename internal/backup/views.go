@@ -70,18 +70,19 @@ func (h *History) storeView(ctx context.Context, key string, view membership.Vie
 
 // ReadViews returns the newest intact views of a cluster, by their index in membership.Cluster.ListViews. It needs no
 // history, because a node with an empty disk knows none.
-func (r ViewRecord) ReadViews(ctx context.Context) (map[int]membership.View, error) {
+// awaitsRestore is set if a restore prepares the cluster, which has never run.
+func (r ViewRecord) ReadViews(ctx context.Context) (_ map[int]membership.View, awaitsRestore bool, _ error) {
 	clusterID := r.clusterID
 	objects, err := openPrefix(ctx, r.bucketURL, clusterID+"/outbox/")
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	defer objects.Close()
 	keys, err := objects.listKeys(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("list backup_url: %w", err)
+		return nil, false, fmt.Errorf("list backup_url: %w", err)
 	}
-	marked := parseRecords(clusterID+"/", keys).MarkedHistories
+	records := parseRecords(clusterID+"/", keys)
 	views := map[int]membership.View{}
 	for _, key := range keys {
 		var historyID, version uint64
@@ -89,18 +90,18 @@ func (r ViewRecord) ReadViews(ctx context.Context) (map[int]membership.View, err
 		_, err := fmt.Sscanf(strings.TrimPrefix(key, objects.prefix), "%16x/"+viewKeyFormat, &historyID, &index, &version)
 		// A temporary file's name continues after the version.
 		isView := err == nil && key == formatRecordKey(clusterID, historyID, fmt.Sprintf(viewKeyFormat, index, version))
-		if !isView || version <= views[index].GetVersion() || !slices.Contains(marked, historyID) {
+		if !isView || version <= views[index].GetVersion() || !slices.Contains(records.MarkedHistories, historyID) {
 			continue
 		}
 		data, err := objects.readObject(ctx, key)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		if view := decodeView(data); view.GetVersion() != 0 {
 			views[index] = view
 		}
 	}
-	return views, nil
+	return views, records.isRestoreTarget && !records.HasStarted, nil
 }
 
 // decodeView returns the zero View for a damaged object.

@@ -23,7 +23,7 @@ func TestNewestIntactViewIsRead(t *testing.T) {
 		}
 		requireVersion := func(expected uint64) {
 			t.Helper()
-			views, err := record.ReadViews(ctx)
+			views, _, err := record.ReadViews(ctx)
 			require.NoError(t, err)
 			require.Equal(t, expected, views[0].GetVersion())
 		}

@@ -24,7 +24,8 @@ const (
 // ViewRecord is the copy of the views that outlasts the nodes' disks. backup.ViewRecord implements it.
 type ViewRecord interface {
 	// ReadViews returns the views by their index in membership.Cluster.ListViews.
-	ReadViews(context.Context) (map[int]membership.View, error)
+	// awaitsRestore is set if a restore prepares the cluster, which has never run.
+	ReadViews(context.Context) (_ map[int]membership.View, awaitsRestore bool, _ error)
 	WriteViews(_ context.Context, historyID uint64, _ membership.Cluster) error
 }
 
@@ -33,28 +34,28 @@ var errOtherFounders = errors.New("the cluster file has other members than the c
 
 // MergeRecordedViews adopts the committed views that outbox set 0 has recorded in the backup location.
 func (n *Node) MergeRecordedViews(ctx context.Context) error {
-	_, err := n.readRecordedViews(ctx)
+	_, _, err := n.readRecordedViews(ctx)
 	return err
 }
 
-func (n *Node) readRecordedViews(ctx context.Context) (map[int]membership.View, error) {
+func (n *Node) readRecordedViews(ctx context.Context) (_ map[int]membership.View, awaitsRestore bool, _ error) {
 	if n.viewRecord == nil {
-		return nil, nil
+		return nil, false, nil
 	}
-	views, err := n.viewRecord.ReadViews(ctx)
+	views, awaitsRestore, err := n.viewRecord.ReadViews(ctx)
 	for index, view := range views {
 		n.mergeView(index, view)
 	}
-	return views, err
+	return views, awaitsRestore, err
 }
 
 // confirmByRecord returns nil if the record confirms this node's views.
 func (n *Node) confirmByRecord(ctx context.Context) error {
-	recorded, err := n.readRecordedViews(ctx)
+	recorded, awaitsRestore, err := n.readRecordedViews(ctx)
 	if err != nil {
 		return err
 	}
-	if _, exists := recorded[n.getViewIndex()]; !exists {
+	if _, exists := recorded[n.getViewIndex()]; !exists && !awaitsRestore {
 		return errors.New("backup_url has no view of this group")
 	}
 	for index, view := range n.GetMembers().ListViews() {

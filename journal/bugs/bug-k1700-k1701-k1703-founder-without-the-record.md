@@ -17,3 +17,5 @@ A process that still runs from a previous cluster with the same `cluster_id` and
 Waiting for calls of unknown members would be another timeout.
 
 **Tests.** `TestFoundersWithoutTheRecordAskTheOtherNodes` and `TestEmptyHostsFindTheMembersThroughTheRecord`.
+
+The first version also made the target of a restore wait for the coordinators, which `TestDamageGivesAnEarlierGenerationOrAnError` found. A location with an unused restore is mounted, and confirms by itself.
