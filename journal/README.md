@@ -124,6 +124,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Which changes of the source need a copy](capture-without-copies.md)
 - [Resuming a copy, and leaving out what is stored](resumed-copies.md)
 - [Capture from Kafka and Debezium](kafka-capture.md)
+- [What Kafka's records prove](kafka-proofs.md)
 - [Replacing a feature group, and loading files](replacing-a-group.md)
 - [Invalid items, and documents without a vector (K473)](invalid-items.md)
 - [One conversion of values](value-conversion.md)
@@ -160,6 +161,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Checking every answer at full rate](benchmark-checker.md)
 - [Fault injection inside the process](fault-injection.md)
 - [Fault schedules, and what they found](fault-schedules.md)
+- [Tests on a slow machine](machine-speed.md)
 - [Promise check](promise-check.md)
 - [Record checks](record-check.md)
 - [Promises of the parts that are new since a358601](promises-of-new-parts.md)

@@ -11,4 +11,6 @@ Refusing a late upload would have needed a threshold, and cannot tell an outage 
 
 **Cost.** 10 bytes in each cut, and one read of the clock. The restore reads about a dozen more segments. It now trusts the clocks of outbox set 0 instead of the bucket's. Earlier releases ignore the field.
 
+`TestServersDoNotReadTheWallClock` rejected the fix. It now permits the one assignment and the restore's file, and rejects every other use of the field, so no server's behaviour can depend on it.
+
 **Tests.** `TestTimeSelectsAGenerationHoweverLateItWasArchived`, `TestSegmentWithoutTimesDoesNotCountBeforeItsUpload`.
