@@ -25,6 +25,7 @@ Another model tried to break it on real processes, and found five.
 | K1680, K1683 | After a narrowing, generations from before it were served as fresh: after a coordinator's restart, by a fallback, and on a lease | Only a coordinator's memory kept the former set, and only until its publication | The cut keeps it, with the generation at which it ended, and every judge uses the set of the generation | `TestNewestCutCoversTheWriteSetOfEveryGeneration`, `TestGenerationIsJudgedByItsOwnWriteSetAlsoAfterARestart`, `TestEarlierGenerationHasTheFormerWriteSet` |
 | K1681 | The first `mapping_digest` of a stream kept its marker | It was adopted | It discards the marker, unless the producer proves that nothing has changed | `TestMarkerHoldsOnlyForTheDeclarationThatReportedIt` |
 | K1682 | A group that was declared after an `erase_entity` kept the marker | The declaration was compared with all that was written | It is compared with the previous declaration | The same |
+| K1741 | Found in a second test: K1682 remained for the first declaration, and for a stream of format 4 | There was no previous digest to compare | It keeps the marker only if it equals the recorded set, or the producer proves that nothing has changed | `TestFirstDeclarationKeepsTheMarkerOnlyIfItIsTheRecordedSet` |
 | K1685 | A capture from Kafka that started during the copy lost the table's items | The copy looked for successors only at its start | It looks again before its commit | `TestCopyStopsForASuccessorThatIsOpenedMeanwhile` |
 
 **Not covered.** A successor other than a capture from PostgreSQL that opens its stream and writes between that last check and the commit. A successor that follows no source, such as a load or an application, is invisible to capture, which deletes an unmapped table's ids as the manual says. Below format version 5, K1326 and K1327 remain.

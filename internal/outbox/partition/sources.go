@@ -38,10 +38,11 @@ func (l *Leader) declareSource(
 		}
 	}
 	record.MaxSourceLag = cmp.Or(request.MaxSourceLag, record.MaxSourceLag)
-	hasNewItems := false
+	hasNewItems, isWholeSetDeclared := false, false
 	if request.WriteSet != nil {
 		declared := sourcelag.NormalizeWriteSet(request.WriteSet)
 		hasNewItems = !sourcelag.Includes(record.WriteSet, declared)
+		isWholeSetDeclared = sourcelag.Includes(declared, record.WriteSet)
 		replaceWriteSet(record, declared, request.ExpectedEpoch != 0 || record.StagedPartCount > 0, formatVersion)
 	}
 	// A leader of format 4 would not maintain the other fields.
@@ -51,7 +52,8 @@ func (l *Leader) declareSource(
 	if request.WriteSet != nil {
 		// The write set also has what the stream has only written or deleted, for which no marker was reported.
 		digest := sourcelag.ComputeDigest(request.WriteSet)
-		hasNewItems = hasNewItems || record.DeclarationDigest != 0 && record.DeclarationDigest != digest
+		isUnchanged := digest == record.DeclarationDigest || record.DeclarationDigest == 0 && (isWholeSetDeclared || request.IsMappingUnchanged)
+		hasNewItems = hasNewItems || !isUnchanged
 		record.DeclarationDigest = digest
 	}
 	if request.MappingDigest != 0 {

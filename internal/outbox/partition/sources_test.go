@@ -154,6 +154,20 @@ func TestMarkerHoldsOnlyForTheDeclarationThatReportedIt(t *testing.T) {
 	require.Zero(t, log.state.GetEnd().Sources[1].MarkerEpoch)
 }
 
+// K1741
+func TestFirstDeclarationKeepsTheMarkerOnlyIfItIsTheRecordedSet(t *testing.T) {
+	for _, writtenGroups := range [][]string{{"plan"}, {"plan", "contract"}} {
+		log := newTestLog()
+		log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true})
+		for _, group := range writtenGroups {
+			log.deleteGroup(t, "crm", group)
+		}
+		log.reportMarker(t, "crm")
+		log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true, WriteSet: &genpinv1.WriteSet{FeatureGroups: []string{"plan"}}})
+		require.Equal(t, len(writtenGroups) == 1, log.state.GetEnd().Sources[0].Marker != sourcelag.UnreportedMarker, writtenGroups)
+	}
+}
+
 // K1336
 func TestResumedPartsStayInTheWriteSet(t *testing.T) {
 	log := newTestLog()
