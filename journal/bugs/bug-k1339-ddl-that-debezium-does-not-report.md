@@ -10,6 +10,7 @@
 - **K1720,** found by a tester of this fix: `VACUUM FULL` stopped capture, because it also updates the columns that were added with a default. A rewrite that changes only those, and no type, now passes.
 - **K1727,** from the same tester: PostgreSQL does not publish the `TRUNCATE` of a partition under its root, so the rows stayed. A partition's new file now stops capture.
   So does its `VACUUM FULL`: `reltuples` would tell them apart, but an `ANALYZE` overwrites it.
+- **K1721 is open:** after `ALTER TYPE ... RENAME VALUE`, fresh reads have the old label, because the heartbeat does not read `pg_enum`. No fix was tried.
 - **K1722 is open,** from the same tester: attaching or dropping an empty partition stops capture. The heartbeat would have to lock each partition to read its size, and would then wait for any long `ALTER TABLE`.
 - **Cost.** A commit is visible after two heartbeats, 200 to 400 ms. DDL that changes rows needs a new snapshot.
 - **Tests:** `catalog_test.go`, and `TestRandomChangesAndFaults` with the real connector.

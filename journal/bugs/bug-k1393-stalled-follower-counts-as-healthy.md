@@ -14,3 +14,5 @@ Letting a stalled member ignore heartbeats would have needed no new field, but r
 **Cost.** One comparison for each message, and no bytes unless a disk stalls.
 
 **Tests.** `TestFollowerWithAStalledDiskIsDemoted` and `TestPausedFollowerIsNotDemotedInFavorOfAStalledOne`.
+
+**Still open (K1704).** Only a running write shows a stall, so a set without writes hides it. A periodic probe write would show it, and was not tried. `test/knownissues` has the script.

@@ -10,3 +10,5 @@ If that replica could not commit its floor, no snapshot failed at all, and its s
 **Cost.** A replica whose disk is filled by a snapshot's history stays out of sync until the snapshot ends or reaches the ordinary limit. With one replica, a full disk still fails the snapshots.
 
 **Test.** `TestEachReplicaIsJudgedByItsOwnHistoryAndFloor`.
+
+**Still open (K1743).** Only connected replicas count as having room, so a restart beside a full disk fails the snapshots. Counting a sibling by its last report would let a dead one keep the disk full; neither that nor a timeout was tried. `test/knownissues` has the script.

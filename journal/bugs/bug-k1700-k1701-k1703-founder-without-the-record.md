@@ -19,3 +19,5 @@ Waiting for calls of unknown members would be another timeout.
 **Tests.** `TestFoundersWithoutTheRecordAskTheOtherNodes` and `TestEmptyHostsFindTheMembersThroughTheRecord`.
 
 The first version also made the target of a restore wait for the coordinators, which `TestDamageGivesAnEarlierGenerationOrAnError` found. A location with an unused restore is mounted, and confirms by itself.
+
+**Still open (K1742).** A second test reproduced the limit above, and lost 4 of 12 acknowledged writes. Not tried: stop founding when an unknown member calls, and stop a node whose location shows another history's marker. `test/knownissues` has the script.
