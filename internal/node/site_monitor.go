@@ -155,8 +155,12 @@ func (m *SiteMonitor) run(ctx context.Context) {
 			listTargets := func() []membership.Member {
 				return slices.DeleteFunc(m.listTargets(), func(other membership.Member) bool { return other.Site != target.Site })
 			}
-			for index := range targetCount {
-				probers.Go(func() { m.probeSite(ctx, link, listTargets, index) })
+			targetIndexes := make([]int, targetCount)
+			for index := range targetIndexes {
+				targetIndexes[index] = index
+			}
+			for index := range targetIndexes {
+				probers.Go(func() { m.probeSite(ctx, link, listTargets, targetIndexes, index) })
 			}
 		}
 		m.probeHostSites(ctx, &probers)
@@ -179,7 +183,7 @@ func (m *SiteMonitor) probeHostSites(ctx context.Context, probers *sync.WaitGrou
 			defer m.mutex.Unlock()
 			return []membership.Member{site.target}
 		}
-		probers.Go(func() { m.probeSite(ctx, &site.link, listTargets, 0) })
+		probers.Go(func() { m.probeSite(ctx, &site.link, listTargets, []int{0}, 0) })
 	}
 }
 
@@ -194,9 +198,10 @@ func (m *SiteMonitor) addSite(site string, interval time.Duration) *timing.SiteL
 	return m.linkBySite[site]
 }
 
-// probeSite probes the target with targetIndex for as long as that answers, and then another.
+// probeSite probes the target with index targetIndexes[proberIndex] for as long as that answers, and then another. The
+// probers of a site share targetIndexes, and change it under the mutex.
 func (m *SiteMonitor) probeSite(
-	ctx context.Context, link *timing.SiteLink, listTargets func() []membership.Member, targetIndex int,
+	ctx context.Context, link *timing.SiteLink, listTargets func() []membership.Member, targetIndexes []int, proberIndex int,
 ) {
 	interval := link.ProbeInterval
 	for answerCount := 0; ctx.Err() == nil; {
@@ -207,15 +212,29 @@ func (m *SiteMonitor) probeSite(
 		due := wait.AfterAligned(delay)
 		targets := listTargets()
 		sendTime := m.getTime()
-		if len(targets) > 0 && m.probeNode(ctx, targets[targetIndex%len(targets)]) == nil {
+		if len(targets) > 0 && m.probeNode(ctx, targets[targetIndexes[proberIndex]%len(targets)]) == nil {
 			m.recordAnswer(link, sendTime)
 			answerCount++
 		} else {
-			targetIndex = rand.IntN(max(len(targets), 1))
+			m.mutex.Lock()
+			targetIndexes[proberIndex] = selectTargetIndex(targetIndexes, proberIndex, len(targets))
+			m.mutex.Unlock()
 			due = wait.AfterAligned(min(interval, siteProbeTimeout))
 		}
 		_ = wait.Receive(ctx, due)
 	}
+}
+
+// selectTargetIndex returns a random index below targetCount that no other prober has, or else the prober's current one.
+// With one target for all probers, the pause of that node would look like a cut link.
+func selectTargetIndex(targetIndexes []int, proberIndex, targetCount int) int {
+	otherIndexes := slices.Delete(slices.Clone(targetIndexes), proberIndex, proberIndex+1)
+	for _, candidate := range rand.Perm(targetCount) {
+		if !slices.ContainsFunc(otherIndexes, func(index int) bool { return index%targetCount == candidate }) {
+			return candidate
+		}
+	}
+	return targetIndexes[proberIndex]
 }
 
 // probeNode returns nil if target answers a health check, whether it serves or not.
