@@ -14,3 +14,5 @@ The outbox could have told the hosts instead. That needs a field in the cuts or 
 **Cost.** One listing of each set's archive for each host in 10 s, and one of a shard's backups whenever the archive's start changes.
 
 **Tests.** `TestGapOfTheArchiveMakesBackupsDue`, `TestStatusShowsAGapUntilEveryShardHasALaterBackup`.
+
+**A regression.** On a location that hangs, the new listing waited 30 s before each failed backup, so `GenpinBackupsFailing` fired after 120 s instead of 60. A shard whose backups fail now leaves the listing out, which gives at most 90 s.

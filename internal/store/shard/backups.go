@@ -126,7 +126,10 @@ func (s *Shard) UpdateBackups(hostBytes uint64) {
 		}
 		return
 	}
-	s.observeArchive(current)
+	// While the location hangs, the listing's timeout would delay each failure that the alert counts.
+	if s.backupFailureCount.Load() == 0 {
+		s.observeArchive(current)
+	}
 	interval := computeBackupInterval(hostBytes, s.node.Config.Checkpoint.Interval)
 	// A shard that has not changed is due too, because only a listing shows whether its backups still exist.
 	isDue := schedule.isDue(interval) || s.isErasureBackupDue(current) ||
