@@ -9,7 +9,7 @@ Their timeouts were real, and CI ran them under the race detector beside up to 1
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| Tests with nodes in their own process | `nodetest.Simulate`: the simulation's clock and network, in a child process with two processors. About 220 tests of the outbox, gateway, store and coordinator use it, with unchanged limits, workloads and seeds | Longer timeouts, which hide stalls. One bubble around a whole package: a new test with a real socket would hang |
+| Tests with nodes in their own process | `nodetest.Simulate`: the simulation's clock and network, in a child process with two processors, or one under the race detector (see below). About 220 tests of the outbox, gateway, store and coordinator use it, with unchanged limits, workloads and seeds | Longer timeouts, which hide stalls. One bubble around a whole package: a new test with a real socket would hang |
 | Their disks | Unchanged. A system call stops the simulated clock, so real files work | The simulation's disks: the tests wrap their own |
 | What stays real | Two tests with an S3 server, and one with a collector of traces | |
 | CI | The simulations and all compilation share the stage that saturates the machine. Then four packages with clusters run beside three others. The fault schedules, and the rolling upgrade under the race detector, run alone | Lower priority for the simulations: they would still share caches and cores |
@@ -65,3 +65,8 @@ Nobody else has checked these changes yet.
 | No bound on the `disk` engine's work for deleted subkeys | `TestDiskEngineWorkIsLinearInDeletedSubkeys` compares CPU time, because the engine counts no comparisons. A planted scan of the deleted subkeys fails it |
 | No bound on its unflushed data | `TestUnflushedDataIsBoundedOnAFullDisk`, with the former sizes. It fails if commits are admitted during a stalled flush |
 | The schedules wait for a completed demotion before a restart | **Unchanged.** Without that wait they meet K25, which is open and has its own reproduction |
+
+## A crash of the race detector
+
+With two processors, `TestBackupHasOnlyTheChangesAndRestores` once ended with SIGSEGV below `runtime.(*timer).maybeRunChan`. In Go 1.26, `unlockAndRun` uses the bubble's one `raceCtx` on whichever thread runs a timer.
+That two threads used it at once is inferred from that source; the crash was not repeated. Under the race detector a simulated test now has one processor. Tests that call `synctest.Test` directly still have several.

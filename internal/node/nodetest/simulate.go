@@ -14,12 +14,8 @@ import (
 	"github.com/bilmora/genpin/test/simulation/simnet"
 )
 
-const (
-	// processorCount lets the goroutines of a simulated test run in parallel.
-	processorCount = 2
-	// cpusPerSimulation leaves CPUs to the tests that run on the real clock meanwhile.
-	cpusPerSimulation = 4
-)
+// cpusPerSimulation leaves CPUs to the tests that run on the real clock meanwhile.
+const cpusPerSimulation = 4
 
 // simulationSlots limits the number of simulated tests that run at once.
 var simulationSlots = make(chan struct{}, max(runtime.NumCPU()/cpusPerSimulation, 2))
