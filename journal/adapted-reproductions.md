@@ -26,3 +26,15 @@ The controls were not run, and neither were the adapted scripts on the release t
 
 Of the other scripts, nine were read for a missing trigger, and the rest were judged only by their last line of output.
 None lists several hosts for capture, so that refusal has only `TestListOfHostsIsRefusedWithoutAChange`.
+
+## For format version 5
+
+These changes are not in the patch. Another model compared them with the originals.
+
+| Script | Change | Verdict |
+|---|---|---|
+| Those of Debezium | `_kafka.py` takes the connector's settings from `docs/capture-kafka.md`. `STALENESS_EXCEEDED` counts as a refusal. `debezium_table_swap` has lost its shortcut for a documented limit | As strict, but a capture that hangs passes too. Unchanged, they end in their setup, or pass because capture refuses the old settings |
+| `debezium_texts_differ` (K1421) | None | It skips each type that the manual names, so it shows nothing about those |
+| `resumed_load_overwrites_live_write` (K1352) | Its setup declares the group `billing` before the load | The same assertion |
+| `previous_release_restores_increment_as_full_backup` (K1308) | Its setup waits for format version 5 | The same assertion |
+| `replace_keeps_removed_document` (K1358) | None | It passes. It is the same bug as [K1151](bugs/bug-k1150-loads-and-replacements.md) |

@@ -1,4 +1,4 @@
-# K1130 and K1131: reads that could not be replayed
+# K1130 (also K1415) and K1131: reads that could not be replayed
 
 ## K1130: every read of captured data
 
