@@ -16,11 +16,11 @@ func AppendBlock(output, data []byte) ([]byte, error) {
 	output = slices.Grow(output, scratchBytes)
 	scratch := output[len(output) : len(output)+scratchBytes]
 	if len(data) <= stepBytes {
-		return output[:len(output)+len(s2.Encode(scratch, data))], nil
+		return output[:len(output)+len(s2.Encode(scratch, data))], nil //nolint:staticcheck // Stored data and peers use S2.
 	}
 	var blocks [][]byte
 	for step := range slices.Chunk(data, stepBytes) {
-		blocks = append(blocks, slices.Clone(s2.Encode(scratch, step)))
+		blocks = append(blocks, slices.Clone(s2.Encode(scratch, step))) //nolint:staticcheck // Stored data and peers use S2.
 	}
 	return s2.ConcatBlocks(output, blocks...)
 }
