@@ -23,7 +23,7 @@ type followedSource struct {
 	// progress is that of head, the latest head that was read.
 	progress *genpinv1.SourceProgress
 	head     uint64
-	// endHead is the first head that was read without the stream, or 0. The stream counts for the generations below it.
+	// endHead is the first generation that is known to lack the stream, or 0. The stream counts for the generations below it.
 	endHead uint64
 	// hasBeenUnreported is set once a head has had the stream without a marker.
 	hasBeenUnreported bool
@@ -84,7 +84,7 @@ func (s *followedSource) recordHead(progress *genpinv1.SourceProgress, read head
 	}
 }
 
-// recordDeletion adds the first read whose head lacks the stream.
+// recordDeletion adds a read whose head is the first generation that is known to lack the stream.
 func (s *followedSource) recordDeletion(read headRead) {
 	s.advanceHead(read)
 	s.endHead = read.head

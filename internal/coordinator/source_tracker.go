@@ -30,6 +30,8 @@ type sourceTracker struct {
 	isInSpan   bool
 	// sources ascend by stream.
 	sources []*followedSource
+	// published is the argument of the latest advance.
+	published uint64
 	// hasOnlyOldest is set if the head describes only the oldest stream, as before format version 4. The one element of
 	// sources then stands for all streams, whatever its name.
 	hasOnlyOldest bool
@@ -76,10 +78,15 @@ func (t *sourceTracker) recordHead(response *genpinv1.SyncHeadResponse, read hea
 			oldest = source
 		}
 	}
-	if len(progresses) == 0 {
+	for _, progress := range response.DeletedSources {
+		if progress.EndGeneration > t.published {
+			sources = append(sources, t.takeOverDeletedSource(progress, read))
+		}
+	}
+	if len(sources) == 0 {
 		hasOnlyOldest = t.hasOnlyOldest
 	}
-	if len(progresses) == 0 || !t.hasOnlyOldest {
+	if len(sources) == 0 || !t.hasOnlyOldest {
 		sources = t.appendDeletedSources(sources, read)
 	}
 	sortSources(sources)
@@ -92,7 +99,25 @@ func (t *sourceTracker) recordHead(response *genpinv1.SyncHeadResponse, read hea
 	}
 }
 
-// appendDeletedSources appends the known streams that current lacks.
+// takeOverDeletedSource returns what is known of the stream of progress, an element of the deleted_sources of read.
+func (t *sourceTracker) takeOverDeletedSource(progress *genpinv1.SourceProgress, read headRead) *followedSource {
+	if index, exists := slices.BinarySearchFunc(t.sources, progress.Stream, compareStream); exists {
+		known := t.sources[index]
+		if known.endHead == progress.EndGeneration && known.progress.MarkerEpoch == progress.MarkerEpoch {
+			return known
+		}
+	}
+	source := t.takeOverSource(progress)
+	if source.isWidenedBy(progress) {
+		t.wideningHead = read.head
+	}
+	source.progress = progress
+	read.head = progress.EndGeneration
+	source.recordDeletion(read)
+	return source
+}
+
+// appendDeletedSources appends the known streams that current lacks. Below format version 5, no head lists them.
 func (t *sourceTracker) appendDeletedSources(current []*followedSource, read headRead) []*followedSource {
 	sortSources(current)
 	sources := current
@@ -148,6 +173,7 @@ func (t *sourceTracker) takeOverSource(progress *genpinv1.SourceProgress) *follo
 
 // advance discards what concerns only generations below published, which must not decrease between calls.
 func (t *sourceTracker) advance(published uint64) {
+	t.published = published
 	for _, source := range t.sources {
 		source.advance(published)
 	}

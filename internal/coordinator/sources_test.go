@@ -24,7 +24,8 @@ type sourceHarness struct {
 	head     uint64
 	crm      *genpinv1.SourceProgress
 	// others are streams that report nothing.
-	others []*genpinv1.SourceProgress
+	others  []*genpinv1.SourceProgress
+	deleted []*genpinv1.SourceProgress
 	// Each of these suspends one part of a step.
 	isSourceStopped, isIdle, isShardStalled, isHeadUnreadable bool
 }
@@ -55,7 +56,7 @@ func (h *sourceHarness) restartLeader() {
 }
 
 func (h *sourceHarness) readHead() {
-	response := &genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: h.head, OpenGeneration: 1}
+	response := &genpinv1.SyncHeadResponse{HistoryId: testHistoryID, HeadGeneration: h.head, OpenGeneration: 1, DeletedSources: h.deleted}
 	if h.crm != nil {
 		response.Sources = []*genpinv1.SourceProgress{proto.CloneOf(h.crm)}
 	}
@@ -254,6 +255,54 @@ func TestGenerationIsJudgedByItsOwnWriteSetAlsoAfterARestart(t *testing.T) {
 	require.Equal(t, h.head, h.describePublication(h.now).WideningGeneration)
 	require.Equal(t, h.head, h.publishDurable(h.head))
 	require.NoError(t, checkWalk())
+}
+
+// deleteStream deletes "crm" in a new head, as format version 5 does.
+func (h *sourceHarness) deleteStream() {
+	h.head += 4
+	h.crm.EndGeneration = h.head
+	h.deleted, h.crm = append(h.deleted, h.crm), nil
+}
+
+// K1740
+func TestDeletedStreamCountsForEarlierGenerationsAlsoAfterARestart(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		h := newLaggingSourceHarness(t)
+		earlier := h.head + 1
+		// No head that a coordinator reads has the stream with this write set.
+		h.crm.WriteSet = &genpinv1.WriteSet{Nodes: true, Documents: true}
+		h.deleteStream()
+		end := h.head
+		h.head += 4
+		if isRestarted {
+			h.restartLeader()
+		}
+		h.isShardStalled, h.isIdle = true, true
+		h.runFor(2 * markerWaitTimeout)
+		require.Equal(t, earlier, h.publishDurable(earlier))
+		require.NotNil(t, h.announced.sources.decodeLagging().CheckRead(&sourcelag.ReadSet{Documents: &genpinv1.DocumentQuery{}}, 1))
+		require.GreaterOrEqual(t, h.describePublication(h.now).WideningGeneration, end)
+		require.Len(t, h.outbox.sources.sources, 1)
+
+		require.Equal(t, end, h.publishDurable(end))
+		h.runFor(time.Second)
+		require.Zero(t, h.announced.sources)
+		require.Empty(t, h.outbox.sources.sources)
+	}
+}
+
+func TestDeletionOfAHealthyStreamFailsNoRead(t *testing.T) {
+	h := newSourceHarness()
+	declarationCount := h.outbox.sources.declarationCount
+	earlier := h.head + 1
+	h.deleteStream()
+	h.isShardStalled = true
+	require.False(t, h.runFor(time.Minute))
+	require.Equal(t, earlier, h.publishDurable(earlier))
+	require.False(t, h.isLagging())
+	h.isShardStalled = false
+	require.False(t, h.runFor(time.Second))
+	require.Equal(t, declarationCount, h.outbox.sources.declarationCount)
 }
 
 // K1331

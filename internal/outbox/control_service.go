@@ -53,7 +53,7 @@ func (s *controlService) SyncHead(ctx context.Context, request *genpinv1.SyncHea
 	return &genpinv1.SyncHeadResponse{
 		HistoryId: head.HistoryId, HeadGeneration: head.Generation, OpenGeneration: head.OpenGeneration,
 		OldestSource: sequencer.FindOldestSource(head.Cut), Span: head.Span, IsAwaitingHeadCheck: isAwaitingHeadCheck,
-		Sources: sequencer.ListSources(head.Cut), UnavailableSets: s.sets.listUnavailableSets(),
+		Sources: sequencer.ListSources(head.Cut), DeletedSources: head.DeletedSources, UnavailableSets: s.sets.listUnavailableSets(),
 		FormatVersion: head.FormatVersion,
 		Lineage:       head.Lineage, RecordedPublication: member.recordedPublication.Load(),
 	}, nil

@@ -282,6 +282,7 @@ func (m *sequencerMember) cutOnce() (hasCut bool, retryDelay time.Duration, err 
 		}
 		m.mutex.Lock()
 		draft.RaiseDelivered(m.deliveredGeneration)
+		draft.DropDeletedSources(&m.publication)
 		isInSpan := draft.AddSpanStep(committed, &m.publication, time.Now())
 		if !isInSpan {
 			draft.AddLiveEntries(committed)

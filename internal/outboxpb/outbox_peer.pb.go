@@ -975,6 +975,8 @@ type Cut struct {
 	EndedBackfills []*v1.BackfillState `protobuf:"bytes,11,rep,name=ended_backfills,json=endedBackfills,proto3" json:"ended_backfills,omitempty"`
 	// LogPosition.oldest_source of the partitions that have one.
 	Sources []*PartitionSource `protobuf:"bytes,12,rep,name=sources,proto3" json:"sources,omitempty"`
+	// As in SyncHeadResponse, ascending by end_generation.
+	DeletedSources []*v1.SourceProgress `protobuf:"bytes,22,rep,name=deleted_sources,json=deletedSources,proto3" json:"deleted_sources,omitempty"`
 	// The latest span.
 	Span *v1.CommitSpan `protobuf:"bytes,13,opt,name=span,proto3" json:"span,omitempty"`
 	// Set if the cut holds only a part of an entry: the one at its partition's offset, up to the partition's byte count.
@@ -1117,6 +1119,13 @@ func (x *Cut) GetEndedBackfills() []*v1.BackfillState {
 func (x *Cut) GetSources() []*PartitionSource {
 	if x != nil {
 		return x.Sources
+	}
+	return nil
+}
+
+func (x *Cut) GetDeletedSources() []*v1.SourceProgress {
+	if x != nil {
+		return x.DeletedSources
 	}
 	return nil
 }
@@ -2382,7 +2391,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
 	"headSchema\x123\n" +
 	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\x12*\n" +
-	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\x86\t\n" +
+	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xca\t\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2400,7 +2409,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\x06layout\x18\n" +
 	" \x03(\rR\x06layout\x12A\n" +
 	"\x0fended_backfills\x18\v \x03(\v2\x18.genpin.v1.BackfillStateR\x0eendedBackfills\x124\n" +
-	"\asources\x18\f \x03(\v2\x1a.genpin.v1.PartitionSourceR\asources\x12)\n" +
+	"\asources\x18\f \x03(\v2\x1a.genpin.v1.PartitionSourceR\asources\x12B\n" +
+	"\x0fdeleted_sources\x18\x16 \x03(\v2\x19.genpin.v1.SourceProgressR\x0edeletedSources\x12)\n" +
 	"\x04span\x18\r \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x12<\n" +
 	"\rpartial_entry\x18\x0e \x01(\v2\x17.genpin.v1.PartialEntryR\fpartialEntry\x121\n" +
 	"\x14delivered_generation\x18\x0f \x01(\x04R\x13deliveredGeneration\x12-\n" +
@@ -2602,56 +2612,57 @@ var file_outbox_peer_proto_depIdxs = []int32{
 	33, // 12: genpin.v1.Cut.schema:type_name -> genpin.v1.Schema
 	36, // 13: genpin.v1.Cut.ended_backfills:type_name -> genpin.v1.BackfillState
 	19, // 14: genpin.v1.Cut.sources:type_name -> genpin.v1.PartitionSource
-	37, // 15: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
-	20, // 16: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
-	31, // 17: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
-	34, // 18: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
-	38, // 19: genpin.v1.Cut.erasure:type_name -> genpin.v1.ErasureSchedule
-	32, // 20: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
-	32, // 21: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
-	15, // 22: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
-	31, // 23: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
-	39, // 24: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
-	26, // 25: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
-	25, // 26: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
-	24, // 27: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
-	23, // 28: genpin.v1.EntryHeader.erasure:type_name -> genpin.v1.ErasureRecord
-	26, // 29: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
-	39, // 30: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
-	40, // 31: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
-	41, // 32: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
-	41, // 33: genpin.v1.StreamRecord.narrowed_write_set:type_name -> genpin.v1.WriteSet
-	15, // 34: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
-	29, // 35: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
-	28, // 36: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
-	23, // 37: genpin.v1.PartitionSnapshot.recent_erasures:type_name -> genpin.v1.ErasureRecord
-	26, // 38: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
-	25, // 39: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
-	18, // 40: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
-	33, // 41: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
-	36, // 42: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
-	34, // 43: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
-	11, // 44: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
-	12, // 45: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
-	16, // 46: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
-	9,  // 47: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
-	7,  // 48: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
-	4,  // 49: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
-	0,  // 50: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
-	2,  // 51: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
-	17, // 52: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
-	13, // 53: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
-	17, // 54: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
-	10, // 55: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
-	8,  // 56: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
-	5,  // 57: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
-	1,  // 58: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
-	3,  // 59: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
-	52, // [52:60] is the sub-list for method output_type
-	44, // [44:52] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	32, // 15: genpin.v1.Cut.deleted_sources:type_name -> genpin.v1.SourceProgress
+	37, // 16: genpin.v1.Cut.span:type_name -> genpin.v1.CommitSpan
+	20, // 17: genpin.v1.Cut.partial_entry:type_name -> genpin.v1.PartialEntry
+	31, // 18: genpin.v1.Cut.paused_stores:type_name -> genpin.v1.Store
+	34, // 19: genpin.v1.Cut.lineage:type_name -> genpin.v1.Epoch
+	38, // 20: genpin.v1.Cut.erasure:type_name -> genpin.v1.ErasureSchedule
+	32, // 21: genpin.v1.PartitionSource.source:type_name -> genpin.v1.SourceProgress
+	32, // 22: genpin.v1.PartitionSource.sources:type_name -> genpin.v1.SourceProgress
+	15, // 23: genpin.v1.PartialEntry.end:type_name -> genpin.v1.LogPosition
+	31, // 24: genpin.v1.BackfillRecord.store:type_name -> genpin.v1.Store
+	39, // 25: genpin.v1.BackfillRecord.phase:type_name -> genpin.v1.BackfillPhase
+	26, // 26: genpin.v1.EntryHeader.stream:type_name -> genpin.v1.StreamRecord
+	25, // 27: genpin.v1.EntryHeader.committed_parts:type_name -> genpin.v1.StagedPart
+	24, // 28: genpin.v1.EntryHeader.restored:type_name -> genpin.v1.RestoredStreams
+	23, // 29: genpin.v1.EntryHeader.erasure:type_name -> genpin.v1.ErasureRecord
+	26, // 30: genpin.v1.RestoredStreams.streams:type_name -> genpin.v1.StreamRecord
+	39, // 31: genpin.v1.StreamRecord.phase:type_name -> genpin.v1.BackfillPhase
+	40, // 32: genpin.v1.StreamRecord.max_source_lag:type_name -> google.protobuf.Duration
+	41, // 33: genpin.v1.StreamRecord.write_set:type_name -> genpin.v1.WriteSet
+	41, // 34: genpin.v1.StreamRecord.narrowed_write_set:type_name -> genpin.v1.WriteSet
+	15, // 35: genpin.v1.PartitionSnapshot.positions:type_name -> genpin.v1.LogPosition
+	29, // 36: genpin.v1.PartitionSnapshot.streams:type_name -> genpin.v1.StreamSnapshot
+	28, // 37: genpin.v1.PartitionSnapshot.staged_commits:type_name -> genpin.v1.StagedCommit
+	23, // 38: genpin.v1.PartitionSnapshot.recent_erasures:type_name -> genpin.v1.ErasureRecord
+	26, // 39: genpin.v1.StreamSnapshot.record:type_name -> genpin.v1.StreamRecord
+	25, // 40: genpin.v1.StreamSnapshot.staged_parts:type_name -> genpin.v1.StagedPart
+	18, // 41: genpin.v1.SequencerSnapshot.head:type_name -> genpin.v1.Cut
+	33, // 42: genpin.v1.SequencerSnapshot.schema:type_name -> genpin.v1.Schema
+	36, // 43: genpin.v1.SequencerSnapshot.ended_backfills:type_name -> genpin.v1.BackfillState
+	34, // 44: genpin.v1.SequencerSnapshot.lineage:type_name -> genpin.v1.Epoch
+	11, // 45: genpin.v1.OutboxPeerService.SyncCuts:input_type -> genpin.v1.SyncCutsRequest
+	12, // 46: genpin.v1.OutboxPeerService.DiscardProgress:input_type -> genpin.v1.DiscardProgressRequest
+	16, // 47: genpin.v1.OutboxPeerService.ReadCuts:input_type -> genpin.v1.ReadCutsRequest
+	9,  // 48: genpin.v1.OutboxPeerService.ProbeNodes:input_type -> genpin.v1.ProbeNodesRequest
+	7,  // 49: genpin.v1.OutboxPeerService.WaitForSet:input_type -> genpin.v1.WaitForSetRequest
+	4,  // 50: genpin.v1.OutboxPeerService.ListSubscribers:input_type -> genpin.v1.ListSubscribersRequest
+	0,  // 51: genpin.v1.OutboxPeerService.ClaimEpoch:input_type -> genpin.v1.ClaimEpochRequest
+	2,  // 52: genpin.v1.OutboxPeerService.GetMemberOrder:input_type -> genpin.v1.GetMemberOrderRequest
+	17, // 53: genpin.v1.OutboxPeerService.SyncCuts:output_type -> genpin.v1.CutList
+	13, // 54: genpin.v1.OutboxPeerService.DiscardProgress:output_type -> genpin.v1.DiscardProgressResponse
+	17, // 55: genpin.v1.OutboxPeerService.ReadCuts:output_type -> genpin.v1.CutList
+	10, // 56: genpin.v1.OutboxPeerService.ProbeNodes:output_type -> genpin.v1.ProbeNodesResponse
+	8,  // 57: genpin.v1.OutboxPeerService.WaitForSet:output_type -> genpin.v1.WaitForSetResponse
+	5,  // 58: genpin.v1.OutboxPeerService.ListSubscribers:output_type -> genpin.v1.ListSubscribersResponse
+	1,  // 59: genpin.v1.OutboxPeerService.ClaimEpoch:output_type -> genpin.v1.ClaimEpochResponse
+	3,  // 60: genpin.v1.OutboxPeerService.GetMemberOrder:output_type -> genpin.v1.MemberOrder
+	53, // [53:61] is the sub-list for method output_type
+	45, // [45:53] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_outbox_peer_proto_init() }

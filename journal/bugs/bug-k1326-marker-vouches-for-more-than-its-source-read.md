@@ -28,8 +28,6 @@ Another model tried to break it on real processes, and found five.
 | K1741 | Found in a second test: K1682 remained for the first declaration, and for a stream of format 4 | There was no previous digest to compare | It keeps the marker only if it equals the recorded set, or the producer proves that nothing has changed | `TestFirstDeclarationKeepsTheMarkerOnlyIfItIsTheRecordedSet` |
 | K1685 | A capture from Kafka that started during the copy lost the table's items | The copy looked for successors only at its start | It looks again before its commit | `TestCopyStopsForASuccessorThatIsOpenedMeanwhile` |
 
-**Still open (K1740).** K1680 returns through `DeleteStream`, because only the memory of a coordinator or gateway keeps a deleted stream for the earlier generations. A restart loses it, and a new stream of that name replaces it.
-Two fixes were considered, and neither was tried. The cut could keep the stream with its end generation, but then something must remove it. Or `DeleteStream` could wait until the head is published, so that all unpublished generations have the
-items as the operator left them. That needs no state, but makes the call depend on publication, and leaves a gateway's fallback to an older generation. `test/knownissues` has the script.
+K1680 also returned through `DeleteStream`, as [K1740](bug-k1740-deleted-stream-served-as-fresh.md).
 
 **Not covered.** A successor other than a capture from PostgreSQL that opens its stream and writes between that last check and the commit. A successor that follows no source, such as a load or an application, is invisible to capture, which deletes an unmapped table's ids as the manual says. Below format version 5, K1326 and K1327 remain.

@@ -749,6 +749,8 @@ type SyncHeadResponse struct {
 	OldestSource *SourceProgress `protobuf:"bytes,4,opt,name=oldest_source,json=oldestSource,proto3" json:"oldest_source,omitempty"`
 	// All streams that follow a source, at head_generation. Release 1f8b8a7 sends only oldest_source.
 	Sources []*SourceProgress `protobuf:"bytes,20,rep,name=sources,proto3" json:"sources,omitempty"`
+	// The deleted streams, at least until their end_generation is published. No name is also in sources. Empty below format version 5.
+	DeletedSources []*SourceProgress `protobuf:"bytes,22,rep,name=deleted_sources,json=deletedSources,proto3" json:"deleted_sources,omitempty"`
 	// The sets of which the sequencer's leader finds no serving node.
 	UnavailableSets []uint32 `protobuf:"varint,21,rep,packed,name=unavailable_sets,json=unavailableSets,proto3" json:"unavailable_sets,omitempty"`
 	// The latest span. Every earlier one ends at or below the open or the published generation.
@@ -830,6 +832,13 @@ func (x *SyncHeadResponse) GetSources() []*SourceProgress {
 	return nil
 }
 
+func (x *SyncHeadResponse) GetDeletedSources() []*SourceProgress {
+	if x != nil {
+		return x.DeletedSources
+	}
+	return nil
+}
+
 func (x *SyncHeadResponse) GetUnavailableSets() []uint32 {
 	if x != nil {
 		return x.UnavailableSets
@@ -884,10 +893,12 @@ type SourceProgress struct {
 	WriteSet     *WriteSet            `protobuf:"bytes,6,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
 	// The producer has declared write_set. Otherwise it has only what the stream has written so far.
 	IsWriteSetDeclared bool `protobuf:"varint,7,opt,name=is_write_set_declared,json=isWriteSetDeclared,proto3" json:"is_write_set_declared,omitempty"`
-	// The epoch of the stream that last discarded its marker, or 0. What was known of its lag holds only for one value.
+	// Changes when the stream discards its marker, or replaces a deleted one. What was known of its lag holds only for one value.
 	MarkerEpoch uint64 `protobuf:"varint,8,opt,name=marker_epoch,json=markerEpoch,proto3" json:"marker_epoch,omitempty"`
-	// Absent unless write_set has narrowed.
-	Former        *FormerWriteSet `protobuf:"bytes,9,opt,name=former,proto3" json:"former,omitempty"`
+	// Absent unless write_set has narrowed, or the stream has replaced a deleted one.
+	Former *FormerWriteSet `protobuf:"bytes,9,opt,name=former,proto3" json:"former,omitempty"`
+	// Set only for a deleted stream: the first generation without it.
+	EndGeneration uint64 `protobuf:"varint,10,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +987,13 @@ func (x *SourceProgress) GetFormer() *FormerWriteSet {
 		return x.Former
 	}
 	return nil
+}
+
+func (x *SourceProgress) GetEndGeneration() uint64 {
+	if x != nil {
+		return x.EndGeneration
+	}
+	return 0
 }
 
 // CommitSpan is the run of generations that delivers one large staged transaction and no other event. The generations
@@ -1638,20 +1656,21 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\fHistoryUsage\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12#\n" +
 	"\rhistory_bytes\x18\x02 \x01(\x04R\fhistoryBytes\x12!\n" +
-	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\x95\x04\n" +
+	"\fbudget_bytes\x18\x03 \x01(\x04R\vbudgetBytes\"\xd9\x04\n" +
 	"\x10SyncHeadResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12'\n" +
 	"\x0fhead_generation\x18\x02 \x01(\x04R\x0eheadGeneration\x12'\n" +
 	"\x0fopen_generation\x18\x03 \x01(\x04R\x0eopenGeneration\x12>\n" +
 	"\roldest_source\x18\x04 \x01(\v2\x19.genpin.v1.SourceProgressR\foldestSource\x123\n" +
-	"\asources\x18\x14 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\x12)\n" +
+	"\asources\x18\x14 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\x12B\n" +
+	"\x0fdeleted_sources\x18\x16 \x03(\v2\x19.genpin.v1.SourceProgressR\x0edeletedSources\x12)\n" +
 	"\x10unavailable_sets\x18\x15 \x03(\rR\x0funavailableSets\x12)\n" +
 	"\x04span\x18\x05 \x01(\v2\x15.genpin.v1.CommitSpanR\x04span\x123\n" +
 	"\x16is_awaiting_head_check\x18\x06 \x01(\bR\x13isAwaitingHeadCheck\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineage\x121\n" +
-	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xda\x02\n" +
+	"\x14recorded_publication\x18\x1f \x01(\x04R\x13recordedPublicationJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x81\x03\n" +
 	"\x0eSourceProgress\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06marker\x18\x02 \x01(\x04R\x06marker\x12\x16\n" +
@@ -1660,7 +1679,9 @@ const file_genpin_v1_outbox_proto_rawDesc = "" +
 	"\twrite_set\x18\x06 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x121\n" +
 	"\x15is_write_set_declared\x18\a \x01(\bR\x12isWriteSetDeclared\x12!\n" +
 	"\fmarker_epoch\x18\b \x01(\x04R\vmarkerEpoch\x121\n" +
-	"\x06former\x18\t \x01(\v2\x19.genpin.v1.FormerWriteSetR\x06formerJ\x04\b\x04\x10\x05\"\x93\x01\n" +
+	"\x06former\x18\t \x01(\v2\x19.genpin.v1.FormerWriteSetR\x06former\x12%\n" +
+	"\x0eend_generation\x18\n" +
+	" \x01(\x04R\rendGenerationJ\x04\b\x04\x10\x05\"\x93\x01\n" +
 	"\n" +
 	"CommitSpan\x121\n" +
 	"\x14announced_generation\x18\x01 \x01(\x04R\x13announcedGeneration\x12)\n" +
@@ -1783,36 +1804,37 @@ var file_genpin_v1_outbox_proto_depIdxs = []int32{
 	19, // 8: genpin.v1.HistoryUsage.store:type_name -> genpin.v1.Store
 	9,  // 9: genpin.v1.SyncHeadResponse.oldest_source:type_name -> genpin.v1.SourceProgress
 	9,  // 10: genpin.v1.SyncHeadResponse.sources:type_name -> genpin.v1.SourceProgress
-	10, // 11: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
-	20, // 12: genpin.v1.SyncHeadResponse.lineage:type_name -> genpin.v1.Epoch
-	22, // 13: genpin.v1.SourceProgress.max_source_lag:type_name -> google.protobuf.Duration
-	23, // 14: genpin.v1.SourceProgress.write_set:type_name -> genpin.v1.WriteSet
-	24, // 15: genpin.v1.SourceProgress.former:type_name -> genpin.v1.FormerWriteSet
-	20, // 16: genpin.v1.RecordPublicationResponse.lineage:type_name -> genpin.v1.Epoch
-	17, // 17: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
-	25, // 18: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
-	26, // 19: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
-	18, // 20: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
-	27, // 21: genpin.v1.OutboxStatus.erasure_schedule:type_name -> genpin.v1.ErasureSchedule
-	0,  // 22: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
-	6,  // 23: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
-	11, // 24: genpin.v1.OutboxService.RecordPublication:input_type -> genpin.v1.RecordPublicationRequest
-	21, // 25: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
-	28, // 26: genpin.v1.OutboxService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
-	13, // 27: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
-	15, // 28: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
-	1,  // 29: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
-	8,  // 30: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
-	12, // 31: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
-	21, // 32: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
-	21, // 33: genpin.v1.OutboxService.DropFromSchema:output_type -> genpin.v1.Schema
-	14, // 34: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
-	16, // 35: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
-	29, // [29:36] is the sub-list for method output_type
-	22, // [22:29] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	9,  // 11: genpin.v1.SyncHeadResponse.deleted_sources:type_name -> genpin.v1.SourceProgress
+	10, // 12: genpin.v1.SyncHeadResponse.span:type_name -> genpin.v1.CommitSpan
+	20, // 13: genpin.v1.SyncHeadResponse.lineage:type_name -> genpin.v1.Epoch
+	22, // 14: genpin.v1.SourceProgress.max_source_lag:type_name -> google.protobuf.Duration
+	23, // 15: genpin.v1.SourceProgress.write_set:type_name -> genpin.v1.WriteSet
+	24, // 16: genpin.v1.SourceProgress.former:type_name -> genpin.v1.FormerWriteSet
+	20, // 17: genpin.v1.RecordPublicationResponse.lineage:type_name -> genpin.v1.Epoch
+	17, // 18: genpin.v1.OutboxStatus.groups:type_name -> genpin.v1.GroupStatus
+	25, // 19: genpin.v1.OutboxStatus.streams:type_name -> genpin.v1.StreamState
+	26, // 20: genpin.v1.OutboxStatus.backfills:type_name -> genpin.v1.BackfillState
+	18, // 21: genpin.v1.OutboxStatus.upgrade_blockers:type_name -> genpin.v1.OutboxStatus.UpgradeBlockersEntry
+	27, // 22: genpin.v1.OutboxStatus.erasure_schedule:type_name -> genpin.v1.ErasureSchedule
+	0,  // 23: genpin.v1.SubscriptionService.Subscribe:input_type -> genpin.v1.SubscribeRequest
+	6,  // 24: genpin.v1.OutboxService.SyncHead:input_type -> genpin.v1.SyncHeadRequest
+	11, // 25: genpin.v1.OutboxService.RecordPublication:input_type -> genpin.v1.RecordPublicationRequest
+	21, // 26: genpin.v1.OutboxService.ExtendSchema:input_type -> genpin.v1.Schema
+	28, // 27: genpin.v1.OutboxService.DropFromSchema:input_type -> genpin.v1.DropFromSchemaRequest
+	13, // 28: genpin.v1.OutboxService.OpenCluster:input_type -> genpin.v1.OpenClusterRequest
+	15, // 29: genpin.v1.OutboxService.GetOutboxStatus:input_type -> genpin.v1.GetOutboxStatusRequest
+	1,  // 30: genpin.v1.SubscriptionService.Subscribe:output_type -> genpin.v1.SubscribeResponse
+	8,  // 31: genpin.v1.OutboxService.SyncHead:output_type -> genpin.v1.SyncHeadResponse
+	12, // 32: genpin.v1.OutboxService.RecordPublication:output_type -> genpin.v1.RecordPublicationResponse
+	21, // 33: genpin.v1.OutboxService.ExtendSchema:output_type -> genpin.v1.Schema
+	21, // 34: genpin.v1.OutboxService.DropFromSchema:output_type -> genpin.v1.Schema
+	14, // 35: genpin.v1.OutboxService.OpenCluster:output_type -> genpin.v1.OpenClusterResponse
+	16, // 36: genpin.v1.OutboxService.GetOutboxStatus:output_type -> genpin.v1.OutboxStatus
+	30, // [30:37] is the sub-list for method output_type
+	23, // [23:30] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_genpin_v1_outbox_proto_init() }

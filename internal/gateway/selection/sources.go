@@ -25,7 +25,8 @@ type followedSource struct {
 	state *genpinv1.SourceState
 	// blocker is nil unless the stream lags by more than usual.
 	blocker *genpinv1.PublicationBlocker
-	// endGeneration is the first generation that was confirmed without the stream, or 0. The stream counts below it.
+	// endGeneration is the first generation that was confirmed without the stream or with another marker_epoch, or 0.
+	// The stream counts below it.
 	endGeneration uint64
 	// records ascend in both fields. A generation below the first has no known staleness, so a declaration applies to
 	// the leased generations too, whenever this gateway learns of it.
@@ -70,7 +71,7 @@ func (s *followedSource) addRecord(added freshnessRecord, floor uint64) {
 type sourceTable struct {
 	// message is the table that sources reflects.
 	message *genpinv1.SourceList
-	// sources ascend by stream.
+	// sources ascend by stream. A stream precedes the ended ones that had its name.
 	sources []*followedSource
 	// The write sets of sources hold through knownGeneration, and beyond it unless wideningGeneration is higher.
 	knownGeneration    uint64
@@ -106,9 +107,8 @@ func (t *sourceTable) observeConfirmation(confirmation Confirmation, generation,
 	var sources []*followedSource
 	for _, state := range t.message.Sources {
 		source := &followedSource{}
-		index, exists := slices.BinarySearchFunc(t.sources, state.Stream, compareStream)
-		if exists && t.sources[index].endGeneration == 0 && t.sources[index].state.MarkerEpoch == state.MarkerEpoch {
-			*source = *t.sources[index]
+		if known := findSource(t.sources, state); known != nil {
+			*source = *known
 		}
 		source.state = state
 		source.blocker = sourcelag.DescribeBlocker(state)
@@ -120,14 +120,23 @@ func (t *sourceTable) observeConfirmation(confirmation Confirmation, generation,
 	current := sources
 	t.deletionCount = 0
 	for _, source := range t.sources {
-		if _, exists := slices.BinarySearchFunc(current, source.state.Stream, compareStream); !exists {
+		if source.endGeneration != 0 || findSource(current, source.state) == nil {
 			source.endGeneration = cmp.Or(source.endGeneration, generation)
 			sources = append(sources, source)
 			t.deletionCount++
 		}
 	}
-	slices.SortFunc(sources, func(a, b *followedSource) int { return compareStream(a, b.state.Stream) })
+	slices.SortStableFunc(sources, func(a, b *followedSource) int { return compareStream(a, b.state.Stream) })
 	t.sources = sources
+}
+
+// findSource returns the element of sources that state continues, or nil.
+func findSource(sources []*followedSource, state *genpinv1.SourceState) *followedSource {
+	index, exists := slices.BinarySearchFunc(sources, state.Stream, compareStream)
+	if !exists || sources[index].endGeneration != 0 || sources[index].state.MarkerEpoch != state.MarkerEpoch {
+		return nil
+	}
+	return sources[index]
 }
 
 // dropDeletedSources forgets the streams that no retained generation has.

@@ -231,3 +231,24 @@ func TestEarlierGenerationHasTheFormerWriteSet(t *testing.T) {
 	require.NotNil(t, tracker.sources.listExceeding(30, 10*second, now, nil).CheckRead(contractRead, 30))
 	require.Equal(t, now, tracker.findFreshAt(contractRead, 31))
 }
+
+// K1740
+func TestEarlierGenerationKeepsADeletedStreamWhoseNameIsOpenedAgain(t *testing.T) {
+	const now = 111 * second
+	for _, isDeletionSeen := range []bool{false, true} {
+		tracker := newTestTracker()
+		confirmSources(tracker, newPublication(30), now, newCRM(20*second))
+		if isDeletionSeen {
+			confirmSources(tracker, newPublication(31), now)
+		}
+		for generation := uint64(32); generation <= 33; generation++ {
+			successor := newCRM(0)
+			successor.WriteSet, successor.MarkerEpoch = &genpinv1.WriteSet{Nodes: true}, 2
+			confirmSources(tracker, newPublication(generation), now, successor)
+			require.Equal(t, now-20*second, tracker.findFreshAt(contractRead, 30))
+			require.NotNil(t, tracker.sources.listExceeding(30, 10*second, now, nil).CheckRead(contractRead, 30))
+			require.Equal(t, now, tracker.findFreshAt(contractRead, generation))
+			require.Len(t, tracker.sources.sources, 2)
+		}
+	}
+}

@@ -31,6 +31,10 @@ func (l *Leader) declareSource(
 			)
 		}
 		record.SourceMarker = sourcelag.UnreportedMarker
+		// What a node knows of the lag of a deleted stream with this name does not hold for the new one.
+		if l.maxExpiredEpoch != 0 && formatVersion >= format.V5 {
+			record.MarkerEpoch = record.Epoch
+		}
 		// Nothing has recorded the earlier writes of a stream, and a leader of format 3 would record no later one.
 		hasWritten := record.NextSequence > 1 || record.StagedPartCount > 0
 		if !hasWritten && formatVersion >= format.V4 {

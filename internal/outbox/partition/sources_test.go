@@ -154,6 +154,20 @@ func TestMarkerHoldsOnlyForTheDeclarationThatReportedIt(t *testing.T) {
 	require.Zero(t, log.state.GetEnd().Sources[1].MarkerEpoch)
 }
 
+// K1740: a gateway may see no table between the two streams.
+func TestStreamThatReplacesADeletedOneHasAnotherMarkerEpoch(t *testing.T) {
+	log := newTestLog()
+	markerEpochs := map[uint64]bool{}
+	for range 3 {
+		log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "crm", FollowsSource: true})
+		markerEpochs[log.state.GetEnd().Sources[0].MarkerEpoch] = true
+		header, err := log.leader.PlanDeletion(&genpinv1.DeleteStreamRequest{Stream: "crm"})
+		require.NoError(t, err)
+		log.commitEntry(header)
+	}
+	require.Len(t, markerEpochs, 3)
+}
+
 // K1741
 func TestFirstDeclarationKeepsTheMarkerOnlyIfItIsTheRecordedSet(t *testing.T) {
 	for _, writtenGroups := range [][]string{{"plan"}, {"plan", "contract"}} {

@@ -112,7 +112,7 @@ func NewDraft(head *outboxpb.Cut, currentSchema *genpinv1.Schema, currentLineage
 		Generation: head.Generation + 1, HistoryId: head.HistoryId,
 		Offsets: slices.Clone(head.Offsets), ByteCounts: slices.Clone(head.ByteCounts), Terms: slices.Clone(head.Terms),
 		OpenGeneration: head.OpenGeneration, TrimGeneration: head.TrimGeneration, Backfills: head.Backfills, Layout: head.Layout,
-		Sources: head.Sources, Span: head.Span, PartialEntry: head.PartialEntry,
+		Sources: head.Sources, DeletedSources: head.DeletedSources, Span: head.Span, PartialEntry: head.PartialEntry,
 		DeliveredGeneration: head.DeliveredGeneration, RestoreGeneration: head.RestoreGeneration, PausedStores: head.PausedStores,
 		FormatVersion: head.FormatVersion, Format_5Generation: head.Format_5Generation, Erasure: head.Erasure,
 	}}

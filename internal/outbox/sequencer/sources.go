@@ -31,6 +31,7 @@ func (d *Draft) setSources(index int, position partition.Position) {
 		})
 	}
 	d.Cut.Sources = all
+	d.addDeletedSources(position.Sources, previous)
 }
 
 // addFormerWriteSets returns sources with the data that their write sets have lost, in this cut or in an earlier one. The
@@ -42,16 +43,11 @@ func (d *Draft) addFormerWriteSets(sources, previous []*genpinv1.SourceProgress)
 	completed := slices.Clone(sources)
 	formerBytes := 0
 	for index, source := range sources {
-		previousIndex, exists := slices.BinarySearchFunc(previous, source.Stream, func(other *genpinv1.SourceProgress, stream string) int {
-			return strings.Compare(other.Stream, stream)
-		})
-		if !exists {
-			continue
-		}
-		earlier := previous[previousIndex]
-		former := earlier.Former
-		if !sourcelag.Includes(source.WriteSet, earlier.WriteSet) {
-			former = &genpinv1.FormerWriteSet{WriteSet: sourcelag.GetWriteSetAt(earlier.WriteSet, former, 0), EndGeneration: d.Cut.Generation}
+		var former *genpinv1.FormerWriteSet
+		if earlier := findSource(previous, source.Stream); earlier == nil {
+			former = d.takeDeletedSource(source.Stream)
+		} else if former = earlier.Former; !sourcelag.Includes(source.WriteSet, earlier.WriteSet) {
+			former = &genpinv1.FormerWriteSet{WriteSet: getTotalWriteSet(earlier), EndGeneration: d.Cut.Generation}
 		}
 		if former == nil {
 			continue
@@ -63,6 +59,22 @@ func (d *Draft) addFormerWriteSets(sources, previous []*genpinv1.SourceProgress)
 		completed[index].Former = former
 	}
 	return completed
+}
+
+// findSource returns the element of sources, which ascend by stream, that has the name stream, or nil.
+func findSource(sources []*genpinv1.SourceProgress, stream string) *genpinv1.SourceProgress {
+	index, exists := slices.BinarySearchFunc(sources, stream, func(source *genpinv1.SourceProgress, stream string) int {
+		return strings.Compare(source.Stream, stream)
+	})
+	if !exists {
+		return nil
+	}
+	return sources[index]
+}
+
+// getTotalWriteSet returns the data for which source counts at any generation.
+func getTotalWriteSet(source *genpinv1.SourceProgress) *genpinv1.WriteSet {
+	return sourcelag.GetWriteSetAt(source.WriteSet, source.Former, 0)
 }
 
 // FindOldestSource returns the stream with the lowest marker at cut, or nil if none follows a source.
