@@ -98,7 +98,8 @@ func (f parquetFormat) readFile(ctx context.Context, read func(*parquet.File, []
 }
 
 func openParquet(reader io.ReaderAt, size int64) (*parquet.File, error) {
-	return parquet.OpenFile(reader, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true), parquet.ReadBufferSize(parquetReadBytes))
+	return parquet.OpenFile(reader, size, parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true),
+		parquet.ReadBufferSize(parquetReadBytes), parquetCodecs)
 }
 
 // getSyntax needs a column that can be read.

@@ -17,7 +17,9 @@
 | K1425 | A partition's name stayed escaped | Only its value was decoded | Both are | `TestPartitionNameIsUnescaped` |
 | K1662 | A removed input left its backfill open | Only a changed file was `ErrInputChanged` | So are a missing file, and S3's 404 and 416 | `TestChangedInputFailsTheRead` |
 
-K1423 is not complete. A Snappy page of version 2 that has only nulls, and so no bytes, is still refused, now as unreadable: parquet-go decompresses it, and takes no other codec.
+The last case of K1423 was a page of version 2 that has only nulls, and so no bytes to decompress. Snappy, gzip and Brotli refused it. A wrong guess had been that parquet-go takes no other codec: `FileCompressionCodecs` does.
+A mere wrapper would lose the library's limit on a page's decoded size, so the three codecs keep that themselves (`TestParquetPageOfOnlyNullsNeedsNoValueBytes`, `TestPageCodecStopsAtTheDeclaredSize`).
+Decoding two million values took 42, 69 and 214 ms with them, against 44, 68 and 197 ms (the best of five alternating runs).
 
 With a kind for each value, `-0` in a column of floats became the id `-0` instead of `0`. It is now `0` in every column of numbers (`TestNegativeZeroIsTheIDZero`).
 
