@@ -32,7 +32,10 @@ const idCount = 24
 
 const telecomSchema = `
 CREATE TABLE clock (id int PRIMARY KEY, version bigint NOT NULL);
-CREATE TABLE lines (id int PRIMARY KEY, phone int UNIQUE, revision int NOT NULL DEFAULT 0, padding text);
+CREATE TYPE line_state AS ENUM ('active');
+CREATE TYPE color AS ENUM ('red');
+CREATE TABLE lines (id int PRIMARY KEY, phone int UNIQUE, revision int NOT NULL DEFAULT 0, padding text,
+	state line_state DEFAULT 'active', color color);
 CREATE TABLE contracts (id int PRIMARY KEY, fee int, annual_fee int GENERATED ALWAYS AS (12 * fee) STORED) PARTITION BY RANGE (id);
 CREATE TABLE contracts_low PARTITION OF contracts FOR VALUES FROM (0) TO (13);
 CREATE TABLE contracts_high PARTITION OF contracts FOR VALUES FROM (13) TO (100);
@@ -53,7 +56,7 @@ tables:
     features: [{group: clock, id: "clock-{id}", columns: all}]
   - table: lines
     features:
-      - {group: line, id: "line-{id}", columns: [phone, revision]}
+      - {group: line, id: "line-{id}", columns: [phone, revision, state]}
       - {group: phone, id: "phone-{phone}", columns: [id]}
     replica_identity_full: true
   - table: contracts
@@ -66,7 +69,7 @@ tables:
 
 const telecomQuery = `SELECT jsonb_object_agg(key, value) FROM (
 	SELECT 'clock-1', to_jsonb(clock) FROM clock
-	UNION ALL SELECT 'line-' || id, jsonb_build_object('phone', phone, 'revision', revision) FROM lines
+	UNION ALL SELECT 'line-' || id, jsonb_build_object('phone', phone, 'revision', revision, 'state', state) FROM lines
 	UNION ALL SELECT 'phone-' || phone, jsonb_build_object('id', id) FROM lines WHERE phone IS NOT NULL
 	UNION ALL SELECT 'contract-' || id, jsonb_build_object('fee', fee) FROM contracts
 	UNION ALL SELECT 'tariff-' || id, jsonb_build_object('price', price) FROM tariffs
@@ -259,21 +262,48 @@ func (d *differential) cutDuringChanges(link *proxy) {
 	waitUntil(d.t, "the proxy has cut the link", hasCut)
 }
 
+// advanceSlot makes the connector skip some commits.
+func (d *differential) advanceSlot() {
+	if d.waitForLastCommit() != "" {
+		return
+	}
+	d.servers.stopConnectorCleanly()
+	d.commit("UPDATE tariffs SET price = price + 1")
+	waitUntil(d.t, "the slot is advanced", func() bool {
+		_, err := d.other.Exec(d.t.Context(), "SELECT pg_replication_slot_advance('debezium', pg_current_wal_lsn())")
+		return err == nil
+	})
+	// Only the record of a mapped table shows which commit the connector has resumed from.
+	d.execute(d.other, "UPDATE tariffs SET price = price")
+	d.commit("SELECT")
+	d.startConnector()
+}
+
+// renameEnumValue returns a statement that renames the first value of an enum.
+func renameEnumValue(enum string) string {
+	return fmt.Sprintf(`DO $$ BEGIN EXECUTE format('ALTER TYPE %[1]s RENAME VALUE %%L TO %%L', enum_first(NULL::%[1]s), 'renamed $n'); END $$`, enum)
+}
+
 // The short form runs the first shortStepCount of differentialSteps.
-const shortStepCount = 5
+const shortStepCount = 7
 
 var differentialSteps = []differentialStep{
 	{"cut from the database", "", func(d *differential) { d.cutDuringChanges(d.databaseProxy) }},
 	{"cut from the broker", "", func(d *differential) { d.cutDuringChanges(d.brokerProxy) }},
 	newStatementStep("new partition, table and column", "", `ALTER TABLE lines ADD column_$n int;
 		CREATE TABLE contracts_$n PARTITION OF contracts FOR VALUES FROM ($n) TO ($n + 1);
-		CREATE TABLE other_$n (id int PRIMARY KEY); INSERT INTO other_$n VALUES (1)`),
+		CREATE TABLE other_$n (id int PRIMARY KEY); INSERT INTO other_$n VALUES (1);
+		ALTER TYPE line_state ADD VALUE 'added $n'; `+renameEnumValue("color")),
 	{"kill of capture", "", func(d *differential) {
 		d.capture.stop(syscall.SIGKILL)
 		d.startCapture()
 	}},
 	newStatementStep("swap", "was replaced", `CREATE TABLE new_tariffs (LIKE tariffs INCLUDING ALL);
 		INSERT INTO new_tariffs VALUES (1, $n), (3, $n); DROP TABLE tariffs; ALTER TABLE new_tariffs RENAME TO tariffs`),
+	newStatementStep("renamed enum value", "enum was renamed", renameEnumValue("line_state")),
+	{"advanced slot", "slot was advanced", (*differential).advanceSlot},
+	newStatementStep("replaced column", "the name of its mapped column", `ALTER TABLE tariffs ADD new_price int;
+		UPDATE tariffs SET new_price = price + 1; ALTER TABLE tariffs DROP price; ALTER TABLE tariffs RENAME new_price TO price`),
 	{"restart of the task", "", func(d *differential) { d.servers.restartTask() }},
 	{"kill of the connector", "", func(d *differential) {
 		d.servers.connector.stop(syscall.SIGKILL)

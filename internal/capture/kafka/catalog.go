@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -22,10 +23,15 @@ const catalogPrefix = "genpin"
 type sourceCatalog struct {
 	publishesViaRoot bool
 	maxID            uint64
+	// slotPosition is the confirmed_flush_lsn of the connector's slot, or 0.
+	slotPosition uint64
+	labelsByEnum map[uint64][]enumLabel
 	// members has, for each table of the mapping, that table and then its descendants, or nothing if it does not exist.
 	members [][]relation
-	// selectsAll has an element for each table of the mapping.
-	selectsAll []bool
+	// The following fields have an element for each table of the mapping. ancestors are the tables that it is a partition of.
+	ancestors   [][]relation
+	selectsAll  []bool
+	usedColumns [][]usedColumn
 }
 
 // relation is a row of pg_class.
@@ -41,7 +47,14 @@ type relation struct {
 	defaultColumns, alteredColumns uint64
 	// typeVersion changes with a column's type or default.
 	typeVersion uint64
+	// The following fields are from the catalog's details. publicationEntry is the id of the row that puts all its changes
+	// in the publication, or notPublished. wasAttached says that it became a partition after the transaction that created it.
+	publicationEntry string
+	wasAttached      bool
+	columns          []string
 }
+
+const notPublished = "0"
 
 // catalogState is what the consumed catalogs have shown.
 type catalogState struct {
@@ -53,6 +66,7 @@ type catalogState struct {
 	// MaxID is the highest id of any table or file. One with a higher id was created later.
 	MaxID        uint64                `json:"max_id"`
 	ShapeByTopic map[string]tableShape `json:"tables"`
+	Slot         slotState             `json:"slot,omitzero"`
 }
 
 // tableShape has sums over a table and its descendants.
@@ -64,6 +78,11 @@ type tableShape struct {
 	TypeVersions   uint64 `json:"type_versions"`
 	// FullIdentityPosition is the position from which all had REPLICA IDENTITY FULL, or 0 if they do not.
 	FullIdentityPosition uint64 `json:"full_identity_position,omitzero"`
+	// The following fields describe only the table. NameHashes has, for each column number, the hash of the first name
+	// under which the mapping has used it.
+	PublicationEntry string               `json:"publication_entry,omitzero"`
+	NameHashes       string               `json:"names,omitzero"`
+	ShapeByEnum      map[uint64]enumShape `json:"enums,omitempty"`
 }
 
 // convertMessage converts a record of the topic of logical messages. One that has no catalog keeps independentKind.
@@ -76,12 +95,15 @@ func (c *converter) convertMessage(ctx context.Context, source *kgo.Record, conv
 		Prefix  string `json:"prefix"`
 		Content string `json:"content"`
 	}
-	isMessage := json.Unmarshal(record.FindField(object.Fields, "message"), &message) == nil
-	if !isMessage || message.Prefix != catalogPrefix && message.Prefix != catalogPrefix+"."+c.file.Debezium.TopicPrefix {
+	if json.Unmarshal(record.FindField(object.Fields, "message"), &message) != nil {
 		return nil
 	}
 	if err := c.envelope.splitObjects(object, true); err != nil {
 		return err
+	}
+	if message.Prefix != catalogPrefix && message.Prefix != catalogPrefix+"."+c.file.Debezium.TopicPrefix {
+		converted.isLooseMessage = parseCount(findText(c.envelope.source, "txId")) == 0
+		return nil
 	}
 	converted.kind = heartbeatKind
 	converted.logPosition = parseCount(findText(c.envelope.source, "lsn"))
@@ -102,15 +124,21 @@ func (c *converter) convertMessage(ctx context.Context, source *kgo.Record, conv
 func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 	var parsed struct {
 		PublishesViaRoot bool     `json:"via_root"`
+		SlotPosition     uint64   `json:"slot"`
 		Tables           []string `json:"tables"`
+		// Details has an element for each of Tables.
+		Details      []string               `json:"details"`
+		EnumIDByType map[uint64]uint64      `json:"enum_types"`
+		LabelsByEnum map[uint64][]enumLabel `json:"enum_labels"`
 	}
 	if json.Unmarshal(content, &parsed) != nil {
 		return nil
 	}
-	catalog := &sourceCatalog{publishesViaRoot: parsed.PublishesViaRoot}
+	catalog := &sourceCatalog{publishesViaRoot: parsed.PublishesViaRoot, slotPosition: parsed.SlotPosition, labelsByEnum: parsed.LabelsByEnum}
 	relationByName := map[string]relation{}
+	relationByID := map[uint64]relation{}
 	childrenByID := map[uint64][]relation{}
-	for _, line := range parsed.Tables {
+	for index, line := range parsed.Tables {
 		const fieldCount = 11
 		fields := strings.SplitN(line, " ", fieldCount)
 		var r relation
@@ -119,20 +147,36 @@ func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 		if err != nil || len(fields) < fieldCount {
 			return nil
 		}
+		if index < len(parsed.Details) {
+			details := strings.Fields(parsed.Details[index])
+			if len(details) < 2 {
+				return nil
+			}
+			r.publicationEntry, r.wasAttached, r.columns = details[0], details[1] == "t", details[2:]
+		}
 		catalog.maxID = max(catalog.maxID, r.id, r.fileID)
+		relationByID[r.id] = r
 		relationByName[fields[fieldCount-1]] = r
 		childrenByID[r.parentID] = append(childrenByID[r.parentID], r)
 	}
 	for tableIndex, table := range c.file.Tables {
-		var members []relation
-		if root, exists := relationByName[table.String()]; exists {
+		var members, ancestors []relation
+		root, exists := relationByName[table.String()]
+		if exists {
 			members = append(members, root)
+		}
+		parent := relationByID[root.parentID]
+		for ; parent.kind == partitionedKind && len(ancestors) < len(parsed.Tables); parent = relationByID[parent.parentID] {
+			ancestors = append(ancestors, parent)
 		}
 		for index := 0; index < len(members) && len(members) <= len(parsed.Tables); index++ {
 			members = append(members, childrenByID[members[index].id]...)
 		}
 		catalog.members = append(catalog.members, members)
-		catalog.selectsAll = append(catalog.selectsAll, c.mapper.Tables[tableIndex].Named.SelectsAll)
+		catalog.ancestors = append(catalog.ancestors, ancestors)
+		named := c.mapper.Tables[tableIndex].Named
+		catalog.selectsAll = append(catalog.selectsAll, named.SelectsAll)
+		catalog.usedColumns = append(catalog.usedColumns, selectColumns(root.columns, named, parsed.EnumIDByType))
 	}
 	return catalog
 }
@@ -143,6 +187,8 @@ func (s *transactionSequencer) consumeCatalogs() error {
 		for ; p.getHead() != nil && s.positions.Catalog.VerifiedCommit < s.positions.Applied; p.pop() {
 			head, state := p.getHead(), &s.positions.Catalog
 			switch {
+			case head.isLooseMessage:
+				state.Slot.HasLooseMessages = true
 			case head.kind != heartbeatKind || head.logPosition <= state.Position:
 			case state.Position == 0 && head.readTime < s.positions.SnapshotStartTime:
 			case state.Position != 0 && head.previousCommit == 0:
@@ -170,13 +216,17 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 	previous, catalog := s.positions.Catalog, heartbeat.catalog
 	next := catalogState{
 		Position: heartbeat.logPosition, PreviousCommit: heartbeat.previousCommit, VerifiedCommit: previous.PreviousCommit,
-		MaxID: max(previous.MaxID, catalog.maxID), ShapeByTopic: map[string]tableShape{},
+		MaxID: max(previous.MaxID, catalog.maxID), ShapeByTopic: map[string]tableShape{}, Slot: previous.Slot,
+	}
+	if err := next.Slot.addPosition(catalog.slotPosition, s.positions.Applied); err != nil {
+		return err
 	}
 	for index, t := range s.tables {
 		members := catalog.members[index]
 		saved, isSaved := previous.ShapeByTopic[t.name]
-		// A partition that was created since is taken to have been empty.
+		// A table that has become a partition since, in the transaction that created it, is taken to have been empty.
 		older := computeShape(members, previous.MaxID)
+		hasAttachedTable := slices.ContainsFunc(members, func(r relation) bool { return r.id > previous.MaxID && r.wasAttached })
 		var cause string
 		switch {
 		case len(members) == 0:
@@ -188,7 +238,7 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 				"publish.via.partition.root=true, and its publication publish_via_partition_root"
 		case slices.ContainsFunc(members, func(r relation) bool { return r.identity == "i" && r.hasOtherPrimaryKey == "t" }):
 			cause = "has REPLICA IDENTITY USING INDEX, so its deletes lack the primary key; give it DEFAULT or FULL"
-		case isSaved && older.IDs != saved.IDs:
+		case isSaved && (older.IDs != saved.IDs || hasAttachedTable):
 			cause = "was replaced, or has gained or lost a partition that may have rows; finish that change"
 		case isSaved && older.FileIDs != saved.FileIDs && members[0].kind == partitionedKind:
 			cause = "has a partition that was truncated or rewritten, which the database does not publish; finish that change"
@@ -203,6 +253,9 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 			return fmt.Errorf("the table of topic %s %s", t.name, cause)
 		}
 		shape := computeShape(members, next.MaxID)
+		if err := catalog.compareDetails(index, saved, &shape); err != nil {
+			return fmt.Errorf("the table of topic %s %w", t.name, err)
+		}
 		switch {
 		case slices.ContainsFunc(members, func(r relation) bool { return r.identity != "f" }):
 		case !isSaved:
@@ -216,6 +269,32 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 	}
 	s.positions.Catalog = next
 	return nil
+}
+
+// compareDetails sets the fields of shape that describe only the table at index, which exists. It fails if they show
+// that the items differ from the rows, or will.
+func (c *sourceCatalog) compareDetails(index int, saved tableShape, shape *tableShape) (err error) {
+	shape.PublicationEntry = c.members[index][0].publicationEntry
+	for _, ancestor := range c.ancestors[index] {
+		if ancestor.publicationEntry == notPublished {
+			continue
+		}
+		if c.publishesViaRoot {
+			return errors.New("is a partition, and its changes go to the topic of its partitioned table; map that table")
+		}
+		shape.PublicationEntry = ancestor.publicationEntry
+	}
+	switch {
+	case shape.PublicationEntry == notPublished:
+		return errors.New("is not in the publication that heartbeat.action.query names; publish all its rows and operations")
+	case saved.PublicationEntry != "" && saved.PublicationEntry != shape.PublicationEntry:
+		return errors.New("has left the publication and returned, so changes may be lost; finish that change")
+	}
+	if shape.NameHashes, err = addColumnNames(saved.NameHashes, c.usedColumns[index]); err != nil {
+		return err
+	}
+	shape.ShapeByEnum, err = compareEnums(saved.ShapeByEnum, c.usedColumns[index], c.labelsByEnum)
+	return err
 }
 
 // hasOnlyStoredDefaults reports whether the rewrites since saved have changed only the columns that were added with a

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
 	"strings"
@@ -16,6 +17,8 @@ type catalogFixture struct {
 	t            *testing.T
 	converter    *converter
 	messageCount int64
+	// otherFields are further fields of each catalog, in JSON.
+	otherFields string
 }
 
 func newCatalogFixture(t *testing.T) *catalogFixture {
@@ -31,14 +34,18 @@ func newCatalogFixture(t *testing.T) *catalogFixture {
 
 // addHeartbeat takes the lines of a catalog, separated by commas.
 func (f *catalogFixture) addHeartbeat(previousCommit int, publishesViaRoot bool, lines string) error {
+	content := fmt.Appendf(nil, `{"via_root": %t, "tables": ["%s"], %s}`, publishesViaRoot, strings.ReplaceAll(lines, ",", `","`),
+		cmp.Or(f.otherFields, `"slot": null`))
+	f.addMessage(fmt.Sprintf(`{"source": {"lsn": %d, "sequence": "[\"%d\",\"1\"]"}, "message": {"prefix": "genpin", "content": %q}}`,
+		1001+f.messageCount, previousCommit, base64.StdEncoding.EncodeToString(content)))
+	return f.consumeCatalogs()
+}
+
+func (f *catalogFixture) addMessage(value string) {
+	fetched := &chunk{topicIndex: 2, records: []*kgo.Record{{Value: []byte(value), Offset: f.messageCount}}}
 	f.messageCount++
-	content := fmt.Appendf(nil, `{"via_root": %t, "tables": ["%s"]}`, publishesViaRoot, strings.ReplaceAll(lines, ",", `","`))
-	value := fmt.Appendf(nil, `{"source": {"lsn": %d, "sequence": "[\"%d\",\"1\"]"}, "message": {"prefix": "genpin", "content": %q}}`,
-		1000+f.messageCount, previousCommit, base64.StdEncoding.EncodeToString(content))
-	fetched := &chunk{topicIndex: 2, records: []*kgo.Record{{Value: value, Offset: f.messageCount - 1}}}
 	require.NoError(f.t, f.converter.convertChunk(f.t.Context(), fetched))
 	f.messages.partitions[0].push(fetched.changes)
-	return f.consumeCatalogs()
 }
 
 func TestDDLThatChangesRowsStopsCapture(t *testing.T) {
@@ -74,6 +81,41 @@ func TestDDLThatChangesRowsStopsCapture(t *testing.T) {
 		}
 	}
 	require.ErrorContains(t, newCatalogFixture(t).addHeartbeat(90, false, partitioned), "publish.via.partition.root=true")
+}
+
+// K1781, K1782
+func TestTableWhoseRowsTheTopicMayLackStopsCapture(t *testing.T) {
+	const (
+		partitioned = "10 0 p d t 0 5 0 0 1 public.d"
+		grown       = partitioned + ",12 10 r d t 12 6 0 0 1 public.d2"
+		partition   = "10 9 r d t 10 5 0 0 1 public.d,9 0 p d t 0 5 0 0 1 public.parent"
+	)
+	for name, test := range map[string]struct {
+		before, after, details, expected string
+		isViaLeaves                      bool
+	}{
+		"unchanged":                {plainTable, plainTable, "7 f", "", false},
+		"not published":            {plainTable, plainTable, "0 f", "is not in the publication", false},
+		"published again":          {plainTable, plainTable, "8 f", "has left the publication", false},
+		"created partition":        {partitioned, grown, "7 f,0 f", "", false},
+		"attached partition":       {partitioned, grown, "7 f,0 t", "may have rows", false},
+		"partition under its root": {"", partition, "7 f,7 f", "map that table", false},
+		"only the partition":       {"", partition, "7 f,0 f", "", false},
+		"partition by its parent":  {"", partition, "0 f,7 f", "", true},
+		"attached long ago":        {"", grown, "7 f,0 t", "", false},
+	} {
+		f := newCatalogFixture(t)
+		if f.otherFields = `"details": ["7 f"]`; test.before != "" {
+			require.NoError(t, f.addHeartbeat(90, true, test.before), name)
+		}
+		f.otherFields = fmt.Sprintf(`"details": ["%s"]`, strings.ReplaceAll(test.details, ",", `","`))
+		if err := f.addHeartbeat(95, !test.isViaLeaves, test.after); test.expected == "" {
+			require.NoError(t, err, name)
+			require.NoError(t, f.addHeartbeat(96, !test.isViaLeaves, test.after), name)
+		} else {
+			require.ErrorContains(t, err, test.expected, name)
+		}
+	}
 }
 
 func TestCommitIsVerifiedByTheSecondHeartbeatAfterIt(t *testing.T) {

@@ -52,8 +52,10 @@ type change struct {
 	half        keyUpdateHalf
 	// needsFullIdentity says that err does not apply if the table has REPLICA IDENTITY FULL.
 	needsFullIdentity bool
-	events            []*genpinv1.Event
-	eventBytes        int
+	// isLooseMessage is set in a logical message outside any transaction.
+	isLooseMessage bool
+	events         []*genpinv1.Event
+	eventBytes     int
 	// writeKeys has a nonzero hash for each event of an independent record, or is nil. Two events whose order matters
 	// have the same.
 	writeKeys []uint64

@@ -57,7 +57,8 @@
 // follows the last of those reads.
 //
 // Debezium writes nothing for DDL. Each heartbeat therefore emits the catalog of tables as a logical message, and an END is
-// applied only once a catalog that was read after its commit shows the mapped tables unchanged.
+// applied only once a catalog that was read after its commit shows the mapped tables unchanged. The message also has the
+// slot's position, which shows whether the connector has resumed where it stopped.
 //
 // An END proves a marker if it was written after the marker's barrier, and committed after the marker's creation. The
 // first condition needs no clock, and notices a connector that has stopped. The second notices one that is behind.

@@ -49,6 +49,9 @@ type transactionSequencer struct {
 	isInterrupted bool
 	// renumberedIDs has those of positions.Unended whose BEGIN the connector has repeated since it last started.
 	renumberedIDs []string
+	// isResuming is true from the connector's start to its first BEGIN. resumed is that transaction, if it was new.
+	isResuming bool
+	resumed    resumedTransaction
 	// lastBegin is the last BEGIN that was no repetition.
 	lastBegin change
 	assembler assembler
@@ -167,11 +170,17 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 			s.runStartTime = head.readTime
 			s.isInterrupted = len(s.positions.Unended) > 0
 			s.renumberedIDs = nil
+			s.isResuming = true
 		case head.kind != beginKind:
 		case slices.Contains(s.positions.Unended, head.transactionID):
+			s.isResuming = false
 			s.isInterrupted = true
 			s.renumberedIDs = append(s.renumberedIDs, head.transactionID)
 		default:
+			if s.isResuming {
+				s.resumed = resumedTransaction{id: head.transactionID, followsLostEnd: len(s.positions.Unended) > 0}
+			}
+			s.isResuming = false
 			s.lastBegin = *head
 			s.positions.Unended = append(slices.Clip(s.positions.Unended), head.transactionID)
 		}
@@ -312,6 +321,11 @@ func (s *transactionSequencer) advanceTransaction() step {
 	if err != nil {
 		return step{kind: stopStep, err: err}
 	}
+	if end.transactionID == s.resumed.id && s.positions.Applied != s.positions.Snapshot {
+		if err := s.positions.Catalog.Slot.addRestart(s.resumed, s.positions.Applied, end.logPosition); err != nil {
+			return step{kind: stopStep, err: fmt.Errorf("%w%s", err, snapshotRemedy)}
+		}
+	}
 	s.positions.Applied = end.logPosition
 	s.positions.AppliedID = end.transactionID
 	s.log.pop()
@@ -336,6 +350,9 @@ func (s *transactionSequencer) takeNextChange(end *change) step {
 			head := p.getHead()
 			if head == nil || !s.assembler.canTake(head) {
 				continue
+			}
+			if head.transactionID == s.resumed.id {
+				s.resumed.previousCommit = max(s.resumed.previousCommit, head.previousCommit)
 			}
 			isNew, err := s.assembler.takeChange(head)
 			if isNew && s.assembler.versions == nil {
