@@ -83,6 +83,14 @@ func (t *Table) Reserve(entryCount int) {
 	}
 }
 
+// ShrinkToFit frees the room that Reserve has made beyond the present entries. It belongs to the writer.
+func (t *Table) ShrinkToFit() {
+	if t.computeSlotCount(t.Len()) < t.current.slotCount {
+		t.beginResize(t.Len())
+		t.finishResize()
+	}
+}
+
 func (t *Table) computeSlotCount(entryCount int) int {
 	slotCount := max(entryCount/stripeCount*100/resizedLoadPercent+1, minSlots)
 	for index := range t.stripes {

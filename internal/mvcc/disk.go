@@ -84,7 +84,8 @@ func (p *DiskPool) Close() {
 //   - Every applied version that the floor has not passed is in a memtable of the view, or reachable from the index.
 //     A version in a memtable is at least as new as every version of its subkey in an older memtable or a tree.
 //   - A segment is in the view before the index refers to it, and leaves the view only after the index and the unexpired
-//     history no longer do. So a read that finds a segment or a memtable gone can start again.
+//     history no longer do. So a read that finds a segment or a memtable gone can start again. An import, which has no
+//     readers, updates the index first.
 //   - Statistics count what Collect has logically removed. The files lose it later.
 type DiskEngine struct {
 	fs        vfs.FS

@@ -13,11 +13,16 @@ import (
 // ErrChangesForgotten reports that an engine cannot tell which keys have changed since a generation.
 var ErrChangesForgotten = errors.New("mvcc: the engine no longer knows the deleted keys")
 
-// listingStep is about half a millisecond of listBuckets.
-const listingStep = 4096
+const (
+	// listingStep is about half a millisecond of listRoots, which exports one bucket for each listingDeliveryInterval.
+	listingStep             = 8192
+	listingDeliveryInterval = 8 * listingStep
+	// maxHistoryWindowCount bounds the history blocks that are read ahead for one window of roots.
+	maxHistoryWindowCount = 4 * maxWindowCount
+)
 
-// diskExporter visits the buckets in the order in which their roots were on the disk when it began. It holds no
-// segment, so it delays no compaction. It needs 8 bytes of memory for each bucket.
+// diskExporter lists the roots, and then reads the segments sequentially. See disk_export_extent.go. It holds no segment,
+// so it delays no compaction. It needs 12 bytes of memory for each bucket.
 type diskExporter struct {
 	exportRange
 	engine *DiskEngine
@@ -42,6 +47,11 @@ type diskExporter struct {
 	pending []nodeEntry
 	// nextKey and nextSubkey are where the current bucket's tree continues.
 	nextKey, nextSubkey []byte
+	// deferredBuckets are those of the visited extents that visitGroup must visit. node and entry are the root
+	// that visitExtent has reached, and its current entry.
+	deferredBuckets []uint64
+	node            []byte
+	entry           nodeEntry
 }
 
 // Export implements Reader.
@@ -139,15 +149,24 @@ func (x *diskExporter) visitBuckets() error {
 	if err != nil {
 		return err
 	}
-	bucketsBySegment, err := x.listBuckets(changes)
+	extents, err := x.listRoots(changes)
 	if err != nil {
 		return err
 	}
-	for _, number := range slices.Sorted(maps.Keys(bucketsBySegment)) {
-		if err := x.visitGroup(bucketsBySegment[number], changes); err != nil {
+	if err := x.visitGroup(slices.Sorted(maps.Keys(changes)), changes); err != nil {
+		return err
+	}
+	for _, id := range slices.Sorted(maps.Keys(extents)) {
+		if err := x.visitExtent(extents[id]); err != nil {
 			return err
 		}
-		delete(bucketsBySegment, number)
+		delete(extents, id)
+		if len(x.deferredBuckets) >= maxWindowCount || len(extents) == 0 {
+			if err := x.visitGroup(x.deferredBuckets, nil); err != nil {
+				return err
+			}
+			x.deferredBuckets = x.deferredBuckets[:0]
+		}
 	}
 	return nil
 }
@@ -173,32 +192,37 @@ func (x *diskExporter) readMemtables() (map[uint64][]nodeEntry, error) {
 	return changes, err
 }
 
-// listBuckets returns the buckets to visit, by the segment of their root. Those of changes count as segment 0.
+// listRoots returns the roots to visit, by getExtentID. It leaves out the buckets of changes.
 //
-// That takes seconds for a large shard, and a peer abandons a transfer that delivers nothing. So one bucket of every
-// listingStep is exported at once instead, as a chunk of its own.
-func (x *diskExporter) listBuckets(changes map[uint64][]nodeEntry) (bucketsBySegment map[uint32][]uint64, err error) {
+// That takes seconds for a large shard, and a peer abandons a transfer that delivers nothing. So some buckets are exported
+// at once instead, each as a chunk of its own.
+func (x *diskExporter) listRoots(changes map[uint64][]nodeEntry) (extents map[uint64]*rootExtent, err error) {
 	stepCount := 0
-	bucketsBySegment = map[uint32][]uint64{0: slices.Sorted(maps.Keys(changes))}
-	x.engine.index.VisitAll(func(bucket, root uint64) {
-		source := x.engine.describeBlock(location(root)).segment
-		isUnchanged := source != nil && source.generation <= x.afterGeneration
-		isNeeded := !isUnchanged && bucket&x.excludedFlags == 0 && changes[bucket] == nil
+	extents = map[uint64]*rootExtent{}
+	x.engine.index.VisitAll(func(bucket, value uint64) {
+		if err != nil {
+			return
+		}
+		root := location(value)
+		extent := extents[root.getExtentID()]
+		if extent == nil {
+			source := x.engine.describeBlock(root).segment
+			extent = &rootExtent{segment: source, isUnchanged: source != nil && source.generation <= x.afterGeneration}
+			extents[root.getExtentID()] = extent
+		}
 		stepCount++
-		switch number := location(root).getSegmentNumber(); {
-		case err != nil:
-		case stepCount%listingStep == 0:
-			if isNeeded {
-				err = x.visitBucket(bucket, nil)
-			}
-			if err == nil {
-				err = x.endChunk()
-			}
-		case isNeeded:
-			bucketsBySegment[number] = append(bucketsBySegment[number], bucket)
+		switch {
+		case extent.isUnchanged || bucket&x.excludedFlags != 0 || changes[bucket] != nil:
+		case stepCount%listingDeliveryInterval == listingStep:
+			err = x.visitBucket(bucket, nil)
+		default:
+			extent.addRoot(bucket, root)
+		}
+		if err == nil && stepCount%listingStep == 0 {
+			err = x.endChunk()
 		}
 	})
-	return bucketsBySegment, err
+	return extents, err
 }
 
 // visitGroup visits buckets in the order of their present roots, which it reads in windows.
@@ -206,6 +230,7 @@ func (x *diskExporter) visitGroup(buckets []uint64, changes map[uint64][]nodeEnt
 	e := x.engine
 	roots := make([]footerItem, len(buckets))
 	for index, bucket := range buckets {
+		e.index.Prefetch(buckets[min(index+prefetchDistance, len(buckets)-1)])
 		roots[index] = footerItem{bucket: bucket, location: location(e.index.Get(bucket))}
 	}
 	slices.SortFunc(roots, func(a, b footerItem) int { return cmp.Compare(a.location, b.location) })
@@ -215,6 +240,7 @@ func (x *diskExporter) visitGroup(buckets []uint64, changes map[uint64][]nodeEnt
 		for ; count < min(len(roots), maxWindowCount) && x.session.hasRoom(); count++ {
 			x.session.prefetchBlock(e.describeBlock(roots[count].location))
 		}
+		x.loadHistory(roots[:count])
 		lengthBefore := len(x.chunk)
 		for _, root := range roots[:count] {
 			if err := x.visitBucket(root.bucket, changes[root.bucket]); err != nil {
@@ -222,14 +248,57 @@ func (x *diskExporter) visitGroup(buckets []uint64, changes map[uint64][]nodeEnt
 			}
 		}
 		roots = roots[count:]
-		// The caller paces and times the export by its chunks, also where few keys have changed.
-		if isSparse := len(x.chunk)-lengthBefore < count; isSparse && len(roots) > 0 {
-			if err := x.endChunk(); err != nil {
-				return err
-			}
+		if err := x.endSparseChunk(lengthBefore, count); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// endSparseChunk ends the chunk if visitedCount buckets have added little to its lengthBefore. The caller paces and times the
+// export by its chunks, also where few keys have changed.
+func (x *diskExporter) endSparseChunk(lengthBefore, visitedCount int) error {
+	if addedBytes := len(x.chunk) - lengthBefore; addedBytes >= 0 && addedBytes < visitedCount {
+		return x.endChunk()
+	}
+	return nil
+}
+
+// loadHistory reads the history blocks of those roots that are leaves, each level of pointers at once. addSubkey would wait
+// for them one at a time. It ignores errors, because addSubkey gets them again for the blocks that it needs.
+func (x *diskExporter) loadHistory(roots []footerItem) {
+	e, s := x.engine, &x.session
+	var queue []blockRead
+	prefetchPointers := func(pointers []byte) {
+		for len(pointers) > 0 && len(queue) < maxHistoryWindowCount {
+			var pointer historyPointer
+			if pointer, pointers = splitPointer(pointers); pointer.oldestGeneration <= x.generation {
+				queue = append(queue, e.describeBlock(pointer.location))
+				s.prefetchBlock(queue[len(queue)-1])
+			}
+		}
+	}
+	for _, root := range roots {
+		level, err := s.loadLevel(e, root.location, 0)
+		if errors.Is(err, errStale) {
+			continue
+		} else if err != nil {
+			return
+		}
+		for rest := level.node[1:]; len(rest) > 0; {
+			rest = level.entry.decodeNext(rest)
+			prefetchPointers(trimPointers(level.entry.history, level.entry.generation, x.floor))
+		}
+	}
+	for index := 0; index < len(queue); index++ {
+		var err error
+		if s.history, err = s.appendBlock(s.history[:0], queue[index]); err == nil {
+			pointers, _ := splitField(s.history)
+			prefetchPointers(pointers)
+		} else if !errors.Is(err, errStale) {
+			return
+		}
+	}
 }
 
 func (x *diskExporter) visitBucket(bucket uint64, pending []nodeEntry) error {

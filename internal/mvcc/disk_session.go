@@ -258,17 +258,42 @@ func (s *DiskSession) planRequests() {
 	}
 }
 
+// readRange reads the bytes of source from start to end, without the cache. isRead is false if source is nil or gone.
+// Otherwise the caller must release the buffer of the result, whose error decodeReadBlock reports.
+func (s *DiskSession) readRange(e *DiskEngine, source *segment, start, end int) (_ blockio.Request, isRead bool) {
+	if source == nil || !source.acquire() {
+		return blockio.Request{}, false
+	}
+	defer source.release()
+	start &^= blockio.Alignment - 1
+	buffer := blockio.AcquireBuffer(min(blockio.AlignUp(end), int(source.byteCount)) - start)
+	requests := []blockio.Request{{File: source.file, Offset: int64(start), Buffer: buffer}}
+	e.pool.readCounts[s.purpose].Add(1)
+	e.pool.reader.ReadAll(requests, len(buffer))
+	return requests[0], true
+}
+
+// decodeReadBlock returns the verified payload of the block at offset of source, which request has read. It records damage.
+func (e *DiskEngine) decodeReadBlock(source *segment, offset int, request *blockio.Request) ([]byte, error) {
+	if request.Err != nil {
+		if isDamage(request.Err) {
+			return nil, e.recordDamage(source.number, request.Err.Error())
+		}
+		return nil, request.Err
+	}
+	payload := decodeBlock(request.Buffer[offset-int(request.Offset):], e.seed, source.number, offset)
+	if payload == nil {
+		return nil, e.recordDamage(source.number, fmt.Sprintf("checksum mismatch at offset %d", offset))
+	}
+	return payload, nil
+}
+
 // acceptBlock verifies and keeps the block that request has read.
 func (s *DiskSession) acceptBlock(read *blockRead, request *blockio.Request) error {
 	e := read.engine
-	if isDamage(request.Err) {
-		return e.recordDamage(read.segment.number, request.Err.Error())
-	} else if request.Err != nil {
-		return request.Err
-	}
-	payload := decodeBlock(request.Buffer[read.offset-int(request.Offset):], e.seed, read.segment.number, read.offset)
-	if payload == nil {
-		return e.recordDamage(read.segment.number, fmt.Sprintf("checksum mismatch at offset %d", read.offset))
+	payload, err := e.decodeReadBlock(read.segment, read.offset, request)
+	if err != nil {
+		return err
 	}
 	s.payloads = append(s.payloads, payload...)
 	s.loaded[read.getCacheKey()] = s.payloads[len(s.payloads)-len(payload):]
