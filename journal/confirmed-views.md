@@ -21,7 +21,7 @@ The backup location is the one place that set 0 needs after every cold start any
 
 - Each node of set 0 writes every view, also the first, to `CLUSTER/outbox/HISTORY/members/INDEX-VERSION`. Older releases ignore those objects, so no format version is needed.
 - A recovery that is a cold start writes nothing until its process has confirmed its views. A restart beside a serving majority does not wait.
-- Set 0 confirms by the record. If the location fails or lacks the view, as that of a new cluster does, it needs a majority of the coordinators and asks every node of its file. The first version took an unmarked location, or any one coordinator, for enough (K1700, K1701).
+- Set 0 confirms by the record. If the location fails or lacks the view, as that of a new cluster does, it needs a majority of the coordinators and asks every node of its file. An empty node waits for the answer of each that has a disk ([K1742](bugs/bug-k1742-silence-counts-as-a-new-cluster.md)). The first version took an unmarked location, or any one coordinator, for enough (K1700, K1701).
 - The other groups confirm by a confirmed node of set 0, or by the record, if that has their view. A node of an older release counts as confirmed.
 
 The record is written after the commit, so a witness can be outdated. Two more checks then keep the member from exposing anything:

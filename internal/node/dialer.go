@@ -44,6 +44,8 @@ type Dialer struct {
 	faults      *fault.Injector
 	// encodedLayout is the value of layoutHeader.
 	encodedLayout string
+	// isServing is Node.IsServing, and false for a tool.
+	isServing atomic.Bool
 
 	mutex sync.Mutex
 	// connections is nil after Close.

@@ -72,6 +72,9 @@ func (n *Node) openDirectory() error {
 	}
 	n.Directory = n.FS.PathJoin(root, stateDirectoryName)
 	if err = n.establishIdentity(root); err == nil {
+		err = n.recordEmptyDirectory()
+	}
+	if err == nil {
 		err = wal.CreateDirectory(n.FS, n.Directory)
 	}
 	if err != nil {

@@ -68,7 +68,10 @@ func (d *Dialer) exchangeViews(ctx context.Context, name string, mayWait bool) (
 	}
 	members := d.GetMembers()
 	if newer := members.EncodeNewerViews(response.Versions); len(newer.Views) > 0 {
-		_, err = service.ExchangeViews(ctx, &membershippb.ExchangeViewsRequest{Versions: members.ListVersions(), Newer: newer})
+		_, err = service.ExchangeViews(ctx, &membershippb.ExchangeViewsRequest{
+			Versions: members.ListVersions(), Newer: newer,
+			IsServingOutbox: d.isServing.Load() && d.config.FindNode(d.callerName).Role == cluster.RoleOutbox,
+		})
 	}
 	return !response.AreViewsUnconfirmed, err
 }

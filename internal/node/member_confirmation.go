@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -76,7 +77,9 @@ func (n *Node) confirmViews(ctx context.Context) {
 		if !hasRecordFailed.Load() || !n.askWitnesses(attemptContext) {
 			return false
 		}
-		n.askFileNodes(ctx)
+		n.waitForFileDisks(ctx)
+		// The witnesses may share this node's machine, and have old disks too. So every node gets one chance to show a running cluster.
+		n.checkFileNodes(ctx, slices.DeleteFunc(n.Config.ListNodes(), func(spec *cluster.Node) bool { return spec.Name == n.Name }))
 		return ctx.Err() == nil
 	})
 }
@@ -108,20 +111,4 @@ func (n *Node) askWitnesses(ctx context.Context) bool {
 	}
 	calls.Wait()
 	return answerCount.Load() >= int64(requiredCount)
-}
-
-// askFileNodes gives every other node of the cluster file one chance to show a running cluster. The coordinators that a
-// node of set 0 knows may share its machine, and have lost their disks with it.
-func (n *Node) askFileNodes(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, n.Timing.Extend(memberCallTimeout, 4))
-	defer cancel()
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for _, spec := range n.Config.ListNodes() {
-		calls.Go(func() {
-			if spec.Name != n.Name && n.hasObservedHistory(ctx, spec.Name) {
-				_ = n.ExchangeViews(ctx, spec.Name) // A node that fails is like one that is down.
-			}
-		})
-	}
 }

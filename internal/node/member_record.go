@@ -68,13 +68,16 @@ func (n *Node) confirmByRecord(ctx context.Context) error {
 
 // recordViews keeps the views in the backup location, until ctx ends.
 func (n *Node) recordViews(ctx context.Context) {
+	hasEmptyFile := true
 	for failureCount := 0; ctx.Err() == nil; {
 		members, changed := n.WatchMembers()
 		interval := confirmationInterval
+		if hasEmptyFile && n.observedHistoryID.Load() != 0 {
+			hasEmptyFile = false
+			n.removeEmptyFile()
+		}
 		if historyID := cmp.Or(members.GetHistoryID(), n.observedHistoryID.Load()); historyID != 0 {
-			writeContext, cancel := context.WithTimeout(ctx, recordTimeout)
-			err := n.viewRecord.WriteViews(writeContext, historyID, members)
-			cancel()
+			err := n.writeRecordedViews(ctx, historyID, members)
 			if failureCount++; err == nil {
 				failureCount, interval = 0, recordCheckInterval
 			}
@@ -89,4 +92,16 @@ func (n *Node) recordViews(ctx context.Context) {
 		_ = wait.Receive(waitContext, changed)
 		cancel()
 	}
+}
+
+// writeRecordedViews also checks whether a location that refuses the views has those of another history.
+func (n *Node) writeRecordedViews(ctx context.Context, historyID uint64, members membership.Cluster) error {
+	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+	defer cancel()
+	err := n.viewRecord.WriteViews(ctx, historyID, members)
+	if err != nil && members.GetHistoryID() == 0 {
+		recorded, _, _ := n.viewRecord.ReadViews(ctx) // The caller repeats the call.
+		n.supersedeHistory(recorded[n.getViewIndex()], "backup_url")
+	}
+	return err
 }

@@ -53,10 +53,14 @@ type memberService struct {
 func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb.ExchangeViewsRequest,
 ) (*membershippb.ExchangeViewsResponse, error) {
 	// A node that has no history yet may be part of a new cluster, and the caller a survivor of the previous one.
-	if s.node.observedHistoryID.Load() != 0 {
+	if s.node.observedHistoryID.Load() != 0 || request.IsServingOutbox {
 		if err := s.node.mergeViews(request.Newer); err != nil {
 			return nil, status.Error(codes.InvalidArgument, err.Error())
 		}
+	}
+	if request.IsServingOutbox && s.node.Spec.Role.HasRaftGroups() {
+		view, _ := membership.DecodeView(request.Newer.GetViews()[uint32(s.node.getViewIndex())]) // mergeViews has checked it.
+		s.node.supersedeHistory(view, GetCallerName(ctx))
 	}
 	// The confirmation applies to the views that are loaded after it. No view corrects a caller whose cluster file lists
 	// the successors of a group that has never changed.

@@ -35,6 +35,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/fault"
 	"github.com/bilmora/genpin/internal/fault/faultpb"
+	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/membership/membershippb"
 	"github.com/bilmora/genpin/internal/security"
 	"github.com/bilmora/genpin/internal/timing"
@@ -100,7 +101,6 @@ type Node struct {
 	formatGuard    formatGuard
 	largeRequests  transferSet
 	largeResponses transferSet
-	isServing      atomic.Bool
 	impairment     atomic.Pointer[error]
 	directoryLock  io.Closer
 	memberService  memberService
@@ -108,6 +108,8 @@ type Node struct {
 	viewRecord ViewRecord
 	// areViewsUnconfirmed is set from the start of an outbox node or coordinator until confirmViews has succeeded.
 	areViewsUnconfirmed atomic.Bool
+	// supersedingMembers is set by supersedeHistory.
+	supersedingMembers atomic.Pointer[membership.Cluster]
 
 	layoutRefusalLog rate.Sometimes
 }

@@ -13,7 +13,7 @@ import (
 // RunProcess runs a role on a new Node until ctx ends or the role fails.
 //
 // An outbox node or coordinator runs its role only while it is a member. If it is removed, or learns that it has another
-// id than its cluster file implies, the role stops, and a new Node takes over.
+// id than its cluster file implies or belongs to a second cluster, the role stops, and a new Node takes over.
 func RunProcess(ctx context.Context, config *cluster.Config, name string, options Options, record ViewRecord, run RunFunc) error {
 	var observedHistoryID uint64
 	for {
@@ -31,8 +31,12 @@ func RunProcess(ctx context.Context, config *cluster.Config, name string, option
 		if !isOutdated || ctx.Err() != nil {
 			return err
 		}
+		members := n.GetMembers()
 		observedHistoryID = n.observedHistoryID.Load()
-		options.Views = n.GetMembers().EncodeNewerViews(nil)
+		if superseding := n.supersedingMembers.Load(); superseding != nil {
+			members, observedHistoryID = *superseding, superseding.GetHistoryID()
+		}
+		options.Views = members.EncodeNewerViews(nil)
 	}
 }
 
@@ -49,7 +53,7 @@ func (n *Node) runWhileMember(ctx context.Context, isJoining bool, run RunFunc) 
 	hasChanged := func() bool {
 		current := n.GetOwnView()
 		isSameGroup := slices.Equal(current.ListFounders(), view.ListFounders()) && current.GetVersion() >= view.GetVersion()
-		return !isSameGroup || current.FindByName(n.Name).ID != view.FindByName(n.Name).ID
+		return !isSameGroup || current.FindByName(n.Name).ID != view.FindByName(n.Name).ID || n.supersedingMembers.Load() != nil
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	var watching sync.WaitGroup

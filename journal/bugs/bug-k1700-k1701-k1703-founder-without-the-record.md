@@ -20,4 +20,4 @@ Waiting for calls of unknown members would be another timeout.
 
 The first version also made the target of a restore wait for the coordinators, which `TestDamageGivesAnEarlierGenerationOrAnError` found. A location with an unused restore is mounted, and confirms by itself.
 
-**Still open (K1742).** A second test reproduced the limit above, and lost 4 of 12 acknowledged writes. Not tried: stop founding when an unknown member calls, and stop a node whose location shows another history's marker. `test/knownissues` has the script.
+A second test reproduced the limit above: see [K1742](bug-k1742-silence-counts-as-a-new-cluster.md).

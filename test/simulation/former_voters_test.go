@@ -271,3 +271,104 @@ func TestFoundersWithoutTheRecordAskTheOtherNodes(t *testing.T) {
 		})
 	}
 }
+
+// growFirstMachine gives both groups two more members, and returns the four.
+func growFirstMachine(c *lostMemberCluster) []string {
+	c.requireService()
+	c.addIndexed(1)
+	c.addIndexed(2)
+	c.requireService()
+	time.Sleep(time.Second)
+	return listIndexed(1, 2)
+}
+
+func TestEmptyFounderWaitsForEveryDiskOfItsFile(t *testing.T) {
+	t.Parallel()
+	for _, hostFault := range []string{"stopped", "silent", "restarted"} {
+		t.Run(hostFault, func(t *testing.T) {
+			runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+				joined := growFirstMachine(c)
+				hosts := c.ListNodes("store")
+				lastHost := hosts[0]
+				founders := slices.Concat(listIndexed(0), c.ListNodes("gateway"), hosts[1:])
+				c.CutPower(founders...)
+				c.EraseDisks(slices.Concat(listIndexed(0), hosts[1:])...)
+				objects := c.Platform.Bucket.GetObjects()
+				c.Platform.Bucket.SetObjects(nil)
+				c.Cut(joined, append(founders, lastHost))
+				switch hostFault {
+				case "stopped":
+					c.CutPower(lastHost)
+				case "silent":
+					c.Isolate(lastHost)
+				case "restarted":
+					c.CutPower(lastHost)
+					c.Start(lastHost)
+				}
+				electionCount := strings.Count(c.ReadLog("outbox-0"), "elected leader")
+				// The second start finds a directory, which is still empty.
+				for range 2 {
+					c.Start(founders...)
+					time.Sleep(6 * time.Second)
+					c.CutPower(founders...)
+				}
+				require.Equal(c.T, electionCount, strings.Count(c.ReadLog("outbox-0"), "elected leader"))
+				require.Contains(c.T, c.ReadLog("outbox-0"), "first_pending="+lastHost)
+
+				c.Platform.Bucket.SetObjects(objects)
+				c.Heal()
+				c.CutPower(lastHost)
+				c.Start(append(founders, lastHost)...)
+				c.requireService()
+				c.WaitUntilServing(listIndexed(0)...)
+			})
+		})
+	}
+}
+
+// Every node of the founder's file is empty, and nothing else is reachable, so it cannot tell itself from a new cluster.
+func TestSecondClusterEndsWhenItLearnsOfTheFirst(t *testing.T) {
+	t.Parallel()
+	for _, source := range []string{"outbox-", "backup_url"} {
+		t.Run(source, func(t *testing.T) {
+			runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+				joined := growFirstMachine(c)
+				diskNodes := slices.Concat(listIndexed(0), c.ListNodes("store"))
+				founders := slices.Concat(diskNodes, c.ListNodes("gateway"))
+				c.CutPower(founders...)
+				c.EraseDisks(diskNodes...)
+				objects := c.Platform.Bucket.GetObjects()
+				c.Platform.Bucket.SetObjects(nil)
+				c.Cut(joined, founders)
+				c.Start(founders...)
+				c.WaitUntilServing(founders...)
+
+				if source == "backup_url" {
+					c.Platform.Bucket.SetObjects(objects)
+					time.Sleep(30 * time.Second)
+				} else {
+					c.Heal()
+				}
+				time.Sleep(5 * time.Second)
+				require.Regexp(c.T, "belongs to a second cluster.* source="+source, c.ReadLog("outbox-0"))
+				// It also remembers that after a restart without either source.
+				electionCount := strings.Count(c.ReadLog("outbox-0"), "elected leader")
+				c.Cut(joined, founders)
+				c.Platform.Bucket.SetAvailable(false)
+				c.CutPower(founders...)
+				c.Start(founders...)
+				time.Sleep(10 * time.Second)
+				require.Equal(c.T, electionCount, strings.Count(c.ReadLog("outbox-0"), "elected leader"))
+
+				c.CutPower(founders...)
+				c.EraseDisks(diskNodes...)
+				c.Platform.Bucket.SetObjects(objects)
+				c.Platform.Bucket.SetAvailable(true)
+				c.Heal()
+				c.Start(founders...)
+				c.requireService()
+				c.WaitUntilServing(listIndexed(0)...)
+			})
+		})
+	}
+}

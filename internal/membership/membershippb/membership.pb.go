@@ -251,9 +251,11 @@ type ExchangeViewsRequest struct {
 	// Views that the called node has reported in a lower version.
 	Newer *MembershipViews `protobuf:"bytes,2,opt,name=newer,proto3" json:"newer,omitempty"`
 	// The called node waits briefly for a change if it has the same versions.
-	MayWait       bool `protobuf:"varint,3,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MayWait bool `protobuf:"varint,3,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
+	// The caller is a serving outbox node, so the views in newer are those of a running cluster.
+	IsServingOutbox bool `protobuf:"varint,4,opt,name=is_serving_outbox,json=isServingOutbox,proto3" json:"is_serving_outbox,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ExchangeViewsRequest) Reset() {
@@ -303,6 +305,13 @@ func (x *ExchangeViewsRequest) GetNewer() *MembershipViews {
 func (x *ExchangeViewsRequest) GetMayWait() bool {
 	if x != nil {
 		return x.MayWait
+	}
+	return false
+}
+
+func (x *ExchangeViewsRequest) GetIsServingOutbox() bool {
+	if x != nil {
+		return x.IsServingOutbox
 	}
 	return false
 }
@@ -607,11 +616,12 @@ const file_membership_proto_rawDesc = "" +
 	"\n" +
 	"ViewsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.genpin.v1.MembershipViewR\x05value:\x028\x01\"\x7f\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.genpin.v1.MembershipViewR\x05value:\x028\x01\"\xab\x01\n" +
 	"\x14ExchangeViewsRequest\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x120\n" +
 	"\x05newer\x18\x02 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05newer\x12\x19\n" +
-	"\bmay_wait\x18\x03 \x01(\bR\amayWait\"\xb8\x01\n" +
+	"\bmay_wait\x18\x03 \x01(\bR\amayWait\x12*\n" +
+	"\x11is_serving_outbox\x18\x04 \x01(\bR\x0fisServingOutbox\"\xb8\x01\n" +
 	"\x15ExchangeViewsResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x03 \x01(\x06R\thistoryId\x12\x1a\n" +

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/membership"
+	"github.com/bilmora/genpin/internal/membership/membershippb"
+	"github.com/bilmora/genpin/internal/wait"
+	"github.com/bilmora/genpin/internal/wal"
+)
+
+// An empty node of outbox set 0 whose backup location is not mounted looks like a node of a new cluster. If its set has
+// grown since the cluster file was written, it would found a second cluster. Two rules oppose that:
+//
+//   - It founds none until every other disk of its file is known to have no newer view (waitForFileDisks).
+//   - If those disks were lost too, it leaves its history as soon as it learns of the first one (supersedeHistory).
+
+const (
+	// emptyFileName exists from the creation of a directory of set 0 until its node has observed a history.
+	emptyFileName       = "empty"
+	foundingLogInterval = 10 * time.Second
+)
+
+func (n *Node) getEmptyFilePath() string {
+	return n.FS.PathJoin(n.Config.GetNodeDirectory(n.Spec), emptyFileName)
+}
+
+// recordEmptyDirectory must precede the creation of n.Directory.
+func (n *Node) recordEmptyDirectory() error {
+	if _, err := n.FS.Stat(n.Directory); !n.isInOutboxSetZero() || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return wal.WriteFile(n.FS, n.getEmptyFilePath(), nil)
+}
+
+// removeEmptyFile ignores a failure, which only makes a later start wait for more nodes.
+func (n *Node) removeEmptyFile() {
+	if n.FS.Remove(n.getEmptyFilePath()) == nil {
+		_ = wal.SyncDirectory(n.FS, n.Config.GetNodeDirectory(n.Spec))
+	}
+}
+
+// mayFoundCluster reports whether this node has observed no history since its directory was created.
+func (n *Node) mayFoundCluster() bool {
+	_, err := n.FS.Stat(n.getEmptyFilePath())
+	return !errors.Is(err, fs.ErrNotExist) && n.observedHistoryID.Load() == 0
+}
+
+// waitForFileDisks returns once every other node of the cluster file that has a disk has passed checkFileNode,
+// mayFoundCluster no longer holds, or ctx has ended.
+func (n *Node) waitForFileDisks(ctx context.Context) {
+	pending := slices.DeleteFunc(n.Config.ListNodes(), func(spec *cluster.Node) bool {
+		return spec.Name == n.Name || spec.Role == cluster.RoleGateway
+	})
+	pendingLog := rate.Sometimes{Interval: foundingLogInterval}
+	for start := time.Now(); n.mayFoundCluster() && ctx.Err() == nil; _ = wait.Sleep(ctx, confirmationInterval) {
+		errs := n.checkFileNodes(ctx, pending)
+		if pending = slices.DeleteFunc(pending, func(spec *cluster.Node) bool { return errs[spec.Name] == nil }); len(pending) == 0 {
+			return
+		}
+		if time.Since(start) >= memberCallTimeout {
+			pendingLog.Do(func() {
+				n.Logger.Warn("a new cluster starts only when every outbox node, coordinator and store host of the cluster file has answered. "+
+					"If the cluster is not new, mount backup_url", "pending_count", len(pending), "first_pending", pending[0].Name, "cause", errs[pending[0].Name])
+			})
+		}
+	}
+}
+
+// checkFileNodes returns the result of checkFileNode by node name.
+func (n *Node) checkFileNodes(ctx context.Context, specs []*cluster.Node) map[string]error {
+	ctx, cancel := context.WithTimeout(ctx, n.Timing.Extend(memberCallTimeout, 4))
+	defer cancel()
+	errs := map[string]error{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, spec := range specs {
+		calls.Go(func() {
+			err := n.checkFileNode(ctx, spec.Name)
+			mutex.Lock()
+			defer mutex.Unlock()
+			errs[spec.Name] = err
+		})
+	}
+	calls.Wait()
+	return errs
+}
+
+// checkFileNode returns nil if the named node has no view that this one lacks. It adopts those of a node that has observed a history.
+func (n *Node) checkFileNode(ctx context.Context, name string) error {
+	service, err := n.dialMembership(name)
+	if err != nil {
+		return err
+	}
+	response, err := service.ExchangeViews(ctx, &membershippb.ExchangeViewsRequest{Versions: n.GetMembers().ListVersions()})
+	switch {
+	case status.Code(err) == codes.Unimplemented || apierror.GetReason(err) == apierror.IdentityMismatch:
+		return nil
+	case err != nil:
+		return err
+	case response.HistoryId != 0:
+		return n.mergeViews(response.Newer)
+	case len(response.Newer.GetViews()) > 0:
+		return errors.New("its data directory has changed members; empty it if it belongs to a previous cluster with this cluster_id")
+	}
+	return nil
+}
+
+// supersedeHistory ends the role if view, which is of this node's group, was committed in another history, while no
+// group has changed in the observed one. RunProcess then continues with view, under which the node's logs are foreign.
+func (n *Node) supersedeHistory(view membership.View, source string) {
+	members, observedID := n.GetMembers(), n.observedHistoryID.Load()
+	if view.IsInitial() || members.GetHistoryID() != 0 || observedID == 0 || observedID == view.GetHistoryID() {
+		return
+	}
+	if members = members.WithView(n.getViewIndex(), view); n.supersedingMembers.CompareAndSwap(nil, &members) {
+		n.Logger.Error("this node belongs to a second cluster with its cluster_id, and stops serving it. Mount backup_url, empty the data "+
+			"directories of that cluster's nodes, and repeat the writes that it has acknowledged", "source", source, "members", view.ListNames())
+		n.changed.Notify()
+	}
+}
