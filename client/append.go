@@ -99,9 +99,14 @@ func (c *Client) BeginUniqueBackfill(ctx context.Context, store genpinv1.Store, 
 // BeginReplacement is BeginBackfill for a backfill of the feature store that replaces all rows of group. Its chunks are
 // hidden until EndBackfill finishes it. From that generation on, the group has only their rows.
 func (c *Client) BeginReplacement(ctx context.Context, group, name string) (*genpinv1.BackfillState, error) {
-	request := &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_FEATURE, Name: name, ReplacedGroup: group}
+	return c.SendBeginBackfill(ctx, &genpinv1.BeginBackfillRequest{Store: genpinv1.Store_STORE_FEATURE, Name: name, ReplacedGroup: group})
+}
+
+// SendBeginBackfill is BeginBackfill or BeginReplacement with all fields of the request.
+func (c *Client) SendBeginBackfill(ctx context.Context, request *genpinv1.BeginBackfillRequest) (*genpinv1.BackfillState, error) {
+	group := request.ReplacedGroup
 	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.BeginBackfill, request)
-	if err != nil || state.ReplacedGroup == group {
+	if err != nil || group == "" || state.ReplacedGroup == group {
 		return state, err
 	}
 	// Release 1f8b8a7 has begun an ordinary backfill, which would refuse all others until it expires. One with chunks is

@@ -82,7 +82,7 @@ func (e *excluder) loadExclusions(ctx context.Context, backend storekit.Backend,
 	candidates := map[keyDigest]bool{}
 	visitMutations(func(mutation *storekit.Mutation) {
 		if mutation.Backfill {
-			for _, owner := range findOwners(e.store, mutation) {
+			for _, owner := range FindOwners(e.store, mutation) {
 				if owner != nil {
 					candidates[computeDigest(owner)] = true
 				}
@@ -174,7 +174,7 @@ func (e *excluder) isExcluded(mutation *storekit.Mutation) bool {
 	if len(e.excluded) == 0 {
 		return false
 	}
-	owners := findOwners(e.store, mutation)
+	owners := FindOwners(e.store, mutation)
 	return slices.ContainsFunc(owners[:], func(owner []byte) bool { return owner != nil && e.excluded[computeDigest(owner)] })
 }
 

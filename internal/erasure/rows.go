@@ -11,8 +11,8 @@ import (
 	"github.com/bilmora/genpin/storekit"
 )
 
-// findOwners returns the keys whose erasure deletes the row that mutation writes. An element is nil if there are fewer.
-func findOwners(store genpinv1.Store, mutation *storekit.Mutation) [2][]byte {
+// FindOwners returns the keys whose erasure deletes the row that mutation writes. An element is nil if there are fewer.
+func FindOwners(store genpinv1.Store, mutation *storekit.Mutation) [2][]byte {
 	subkey := mutation.Subkey
 	switch {
 	case mutation.Delete:
@@ -71,7 +71,7 @@ func newRowTracker(store genpinv1.Store, watchlist *Watchlist, batch *genpinv1.C
 			return
 		}
 		t.trackRow(mutation)
-		for _, owner := range findOwners(store, mutation) {
+		for _, owner := range FindOwners(store, mutation) {
 			isWrittenOwner[string(owner)] = true
 		}
 	}, batch.Slices...)
@@ -150,7 +150,7 @@ func (t *rowTracker) hasBackfilledOwnedKey(batch *genpinv1.CommitBatch) (isFound
 // findErasedOwners returns the rows of each erased key that owns the row which mutation writes. Nil elements come last.
 func (t *rowTracker) findErasedOwners(mutation *storekit.Mutation) (owners [2]*ownedRows) {
 	count := 0
-	for _, owner := range findOwners(t.store, mutation) {
+	for _, owner := range FindOwners(t.store, mutation) {
 		if rows := t.rowsByOwner[string(owner)]; rows != nil {
 			owners[count] = rows
 			count++

@@ -69,7 +69,7 @@ func (w *Watchlist) ObserveBatch(batch *genpinv1.CommitBatch) {
 func (w *Watchlist) observeRow(row *storekit.Mutation) {
 	w.keys.mutex.RLock()
 	defer w.keys.mutex.RUnlock()
-	for _, owner := range findOwners(genpinv1.Store_STORE_GRAPH, row) {
+	for _, owner := range FindOwners(genpinv1.Store_STORE_GRAPH, row) {
 		if w.keys.findSequenceLocked(owner) == 0 {
 			continue
 		}

@@ -8,6 +8,8 @@ const (
 	MaxIDBytes       = 1024 // entity, node and document ids
 	MaxNameBytes     = 256  // groups, columns, types, label names, streams and backfills
 	MaxFeatureGroups = 1024
+	// MaxRowsChangedBeforeBackfill bounds the rows between a backfill's source marker and its beginning. Their digests take 160 MB.
+	MaxRowsChangedBeforeBackfill = 4_000_000
 	// MaxSnapshots bounds the named snapshots, including those that have failed.
 	MaxSnapshots = 64
 	// MaxDeclaredNames bounds the edge types of a schema, and its labels.

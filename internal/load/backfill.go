@@ -1,6 +1,7 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,11 @@ type backfillSet struct {
 	// The name of an ended backfill cannot be used again, so the primary has namePrefix and loadNumber.
 	namePrefix string
 	loadNumber int
+	// startMarker is a source marker from the start of the run.
+	startMarker uint64
+	// isDelayed is set once the backfills can no longer begin at the start. They then get startMarker, which makes
+	// them depend on the retention of the log.
+	isDelayed bool
 	// states has those that are open. It lacks the ones that an earlier run has finished.
 	states []*genpinv1.BackfillState
 }
@@ -46,7 +52,7 @@ type backfillSet struct {
 func (s *backfillSet) begin(ctx context.Context) error {
 	for len(s.states) == 0 {
 		s.loadNumber++
-		primary, err := s.waitToBegin(ctx, s.stores[0], fmt.Sprint(s.namePrefix, "-", s.loadNumber))
+		primary, err := s.waitToBegin(ctx, s.stores[0], fmt.Sprint(s.namePrefix, "-", s.loadNumber), s.startMarker)
 		if err != nil {
 			return err
 		}
@@ -54,8 +60,11 @@ func (s *backfillSet) begin(ctx context.Context) error {
 			continue
 		}
 		s.states = append(s.states, primary)
+		// An earlier run may have begun the primary.
+		marker := min(s.startMarker, cmp.Or(primary.SourceMarker, primary.BeginGeneration))
+		s.isDelayed = s.isDelayed || marker < s.startMarker
 		for _, store := range s.stores[1:] {
-			state, err := s.waitToBegin(ctx, store, fmt.Sprint(primary.Name, "-", primary.BeginGeneration))
+			state, err := s.waitToBegin(ctx, store, fmt.Sprint(primary.Name, "-", primary.BeginGeneration), marker)
 			if err != nil {
 				return err
 			}
@@ -74,23 +83,29 @@ func (s *backfillSet) begin(ctx context.Context) error {
 }
 
 // waitToBegin returns nil if the backfill with name has ended.
-func (s *backfillSet) waitToBegin(ctx context.Context, store genpinv1.Store, name string) (*genpinv1.BackfillState, error) {
+func (s *backfillSet) waitToBegin(ctx context.Context, store genpinv1.Store, name string, marker uint64) (*genpinv1.BackfillState, error) {
 	for lastWarning := ""; ; {
 		state, err := retryCall(ctx, func() (*genpinv1.BackfillState, error) {
-			if s.replacedGroup != "" {
-				return s.Client.BeginReplacement(ctx, s.replacedGroup, name)
+			request := &genpinv1.BeginBackfillRequest{Store: store, Name: name, ReplacedGroup: s.replacedGroup}
+			if s.isDelayed {
+				request.SourceMarker = marker
 			}
-			return s.Client.BeginBackfill(ctx, store, name)
+			state, err := s.Client.SendBeginBackfill(ctx, request)
+			s.isDelayed = s.isDelayed || err != nil && apierror.GetReason(err) != apierror.BackfillEnded
+			return state, err
 		})
 		switch reason := apierror.GetReason(err); {
 		case reason == apierror.BackfillEnded, err == nil && state.Phase != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN:
 			return nil, nil
 		case reason != apierror.BackfillConflict:
+			if err == nil && lastWarning != "" && state.SourceMarker == 0 {
+				s.Progress.Warn("the rows can overwrite what was written during the wait, because the cluster's format version is below 5")
+			}
 			return state, err
 		}
 		if warning := apierror.FromError(err).Message; warning != lastWarning {
 			lastWarning = warning
-			s.Progress.Warn("waiting, and the rows will overwrite what is written until the wait ends: " + warning)
+			s.Progress.Warn("waiting: " + warning)
 		}
 		if wait.Sleep(ctx, retryInterval) != nil {
 			return nil, err

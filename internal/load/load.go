@@ -3,6 +3,7 @@
 // A load reads its files to find the columns' kinds, again to check every row, and once more to save them. So a file
 // with a bad row changes nothing. The check also gives a digest of the rows and the mapping, by which a run with the same
 // input continues an interrupted one. The backfills begin before the first read, so that they record the live writes.
+// One that has to begin later gets a source marker from the start instead.
 package load
 
 import (
@@ -100,10 +101,16 @@ func (l *loader) loadWithBackfills(ctx context.Context, input tablefile.Input) e
 	if err != nil {
 		return err
 	}
+	if l.backfills.startMarker, err = retryCall(ctx, func() (uint64, error) { return l.Client.CreateSourceMarker(ctx) }); err != nil {
+		return err
+	}
+	// BeginBackfill itself waits for the backfill that the cluster then runs.
+	l.backfills.isDelayed = schema.HasUnsweptGroups(current) || schema.HasIncompleteReverseEdges(current)
 	// A group can be replaced only once it exists, and a bad row must not leave a new one behind.
 	if group := l.backfills.replacedGroup; group == "" || schema.NewIndex(current).GetGroup(group) != nil {
 		err = l.backfills.begin(ctx)
 	}
+	l.backfills.isDelayed = true
 	if err == nil {
 		renewalContext, stopRenewal := context.WithCancel(ctx)
 		var renewal sync.WaitGroup

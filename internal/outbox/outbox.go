@@ -121,6 +121,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 		Cuts: groups.cuts, SequencerRoute: groups.sequencerRoute, BulkRoute: groups.getBulkRoute(),
 		BulkIndex: n.Config.Outbox.GetBulkPartition(), Sequencer: groups.sequencer, Bulk: bulkPartition{groups.bulk},
 		Admission: bulkAdmission{admission, groups.bulk}, GetStream: streams.GetStream,
+		ReadLog: logReader{n, env.layout, health.feed}.readLog, SetCount: len(n.Config.Outbox.Sets),
 		RecordProposal: func(encoder *ingest.Encoder) { env.metrics.recordProposal(true, encoder) },
 		Layout:         env.layout, Tokens: env.tokens, Faults: n.Faults, IdleTimeout: env.options.backfillIdleTimeout,
 	})

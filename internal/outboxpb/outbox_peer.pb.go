@@ -1357,9 +1357,13 @@ type BackfillRecord struct {
 	// As in BeginBackfillRequest.
 	ReplacedGroup string `protobuf:"bytes,9,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
 	// As in BackfillState.
-	Owner         string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Owner string `protobuf:"bytes,10,opt,name=owner,proto3" json:"owner,omitempty"`
+	// As in BackfillState.
+	SourceMarker uint64 `protobuf:"varint,11,opt,name=source_marker,json=sourceMarker,proto3" json:"source_marker,omitempty"`
+	// Whether a live event may have a generation after source_marker, and up to begin_generation.
+	HasEarlierWrites bool `protobuf:"varint,12,opt,name=has_earlier_writes,json=hasEarlierWrites,proto3" json:"has_earlier_writes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BackfillRecord) Reset() {
@@ -1460,6 +1464,20 @@ func (x *BackfillRecord) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *BackfillRecord) GetSourceMarker() uint64 {
+	if x != nil {
+		return x.SourceMarker
+	}
+	return 0
+}
+
+func (x *BackfillRecord) GetHasEarlierWrites() bool {
+	if x != nil {
+		return x.HasEarlierWrites
+	}
+	return false
 }
 
 // EntryHeader describes one entry of a partition's log. The leader has validated and deduplicated
@@ -2432,7 +2450,7 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\asources\x18\x03 \x03(\v2\x19.genpin.v1.SourceProgressR\asources\"V\n" +
 	"\fPartialEntry\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\rR\tpartition\x12(\n" +
-	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\x8b\x03\n" +
+	"\x03end\x18\x02 \x01(\v2\x16.genpin.v1.LogPositionR\x03end\"\xde\x03\n" +
 	"\x0eBackfillRecord\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -2445,7 +2463,9 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"isInternal\x12%\n" +
 	"\x0ereplaced_group\x18\t \x01(\tR\rreplacedGroup\x12\x14\n" +
 	"\x05owner\x18\n" +
-	" \x01(\tR\x05owner\"\xe9\x03\n" +
+	" \x01(\tR\x05owner\x12#\n" +
+	"\rsource_marker\x18\v \x01(\x04R\fsourceMarker\x12,\n" +
+	"\x12has_earlier_writes\x18\f \x01(\bR\x10hasEarlierWrites\"\xe9\x03\n" +
 	"\vEntryHeader\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x01 \x01(\x04R\thistoryId\x12\x1d\n" +

@@ -1,4 +1,4 @@
-# K1351, K1352, K1414, K1630, K1725: `load` undid live writes, and blocked its store
+# K1351, K1352, K1414, K1725: `load` undid live writes, and blocked its store
 
 **Found** by testers (models) on real processes.
 
@@ -21,13 +21,9 @@ That still fails the other load if the base names are equal too. Beginning again
 
 **Cost.** The store's one backfill is taken during the check too, and stays taken for an hour if the command is killed then and not repeated. A refused `--replace` of a group adds 25 bytes to the schema, and a sweep.
 
-**Still open (K1630).** Writes are recorded only once a backfill is open, so two cases remain:
-
-- While the load waits for another backfill of its store. It warns of this. Refusing would fail every load that follows a replacement, during the sweep, and its repetition would overwrite the same writes.
-  A fix needs the outbox to hand the predecessor's `begin_generation` and erasures on to a queued backfill.
-- An erasure during the check of a `--replace` whose group does not exist yet. Adding the group first would leave one behind after a bad row.
+Writes were still recorded only once a backfill was open: see [K1630](bug-k1630-waiting-load-undoes-live-writes.md).
 
 A replacement takes effect at its end, so it replaces the live writes before that. A replacement of documents can keep one that another producer writes meanwhile:
 a second listing would only shorten that interval, because a commit has no precondition.
 
-**Tests.** `test/simulation/load_backfills_test.go`, and for K1630 a script in `test/knownissues`. The script of K1352 wrote to the loaded group as soon as both backfills were open, which is now before the group exists. Its copy adds the group first.
+**Tests.** `test/simulation/load_backfills_test.go`. The script of K1352 wrote to the loaded group as soon as both backfills were open, which is now before the group exists. Its copy adds the group first.

@@ -15,7 +15,9 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/load"
+	"github.com/bilmora/genpin/test/simulation"
 )
 
 const (
@@ -221,5 +223,155 @@ func TestLoadWithoutTheScopeAdminWaitsForThePublication(t *testing.T) {
 		})
 		require.NoError(e.T, err)
 		require.Empty(e.T, recorder.warnings)
+	})
+}
+
+// waitObserver is a load.Progress that calls observe when the load first waits for another backfill.
+type waitObserver struct {
+	phaseObserver
+	observe func()
+}
+
+func (o *waitObserver) Warn(message string) {
+	if observe := o.observe; observe != nil && strings.HasPrefix(message, "waiting") {
+		o.observe = nil
+		observe()
+	}
+}
+
+// runWaitingLoad calls duringWait while the load waits for other, and then finishes that.
+func (e entityTest) runWaitingLoad(other *genpinv1.BackfillState, mappingText string, duringWait func(), observe phaseObserver) error {
+	file, err := mapping.Parse("mapping.yaml", []byte(mappingText))
+	require.NoError(e.T, err)
+	progress := &waitObserver{observe, func() {
+		duringWait()
+		_, err := e.Client.EndBackfill(e.T.Context(), &genpinv1.EndBackfillRequest{Store: other.Store, BeginGeneration: other.BeginGeneration})
+		require.NoError(e.T, err)
+	}}
+	_, err = load.Run(e.T.Context(), load.Options{
+		Client: e.Client, CallTimeout: time.Minute, Locations: []string{e.writeFile("rows.csv", formatDocuments(5, "file"))}, Progress: progress,
+		SelectMapping: func([]string) (*mapping.Table, error) { return file.Tables[0], nil },
+	})
+	require.Nil(e.T, progress.observe, "the load has not waited")
+	return err
+}
+
+// runRetainedLogTest has two outbox sets, and trims no generation.
+func runRetainedLogTest(t *testing.T, scenario func(entityTest)) {
+	t.Parallel()
+	shape := cluster.Shape{OutboxNodeCount: 3, OutboxSetCount: 2, PartitionCount: 2, GraphShardCount: 4, GraphShardsPerHost: 4}
+	configure := func(config *cluster.Config) { config.Checkpoint.Interval = time.Hour }
+	simulation.Run(t, simulation.Options{Shape: shape, UsesTLS: true, Configure: configure}, func(c *simulation.Cluster) {
+		e := entityTest{c}
+		e.runLoad(e.writeFile("first.csv", formatDocuments(1, "first")), "--replace --group churn --id {id}")
+		scenario(e)
+	})
+}
+
+func (e entityTest) beginOtherBackfill(request *genpinv1.BeginBackfillRequest) (state *genpinv1.BackfillState) {
+	e.WaitUntil(simulation.RecoveryTimeout, func(ctx context.Context) (err error) {
+		state, err = e.Client.SendBeginBackfill(ctx, request)
+		return err
+	})
+	return state
+}
+
+func TestLoadKeepsWhatIsWrittenWhileItWaits(t *testing.T) {
+	t.Parallel()
+	for _, store := range []genpinv1.Store{featureStore, graphStore} {
+		t.Run(store.String(), func(t *testing.T) {
+			runRetainedLogTest(t, func(e entityTest) {
+				other := e.beginOtherBackfill(&genpinv1.BeginBackfillRequest{Store: store, Name: "other"})
+				// These precede the load, which overwrites them.
+				e.appendEvents(strings.Replace(liveFeatures, `"0"`, `"3"`, 1), strings.Replace(liveNode, `"0"`, `"3"`, 1), `{"erase_entity": {"id": "4"}}`)
+				err := e.runWaitingLoad(other, twoStoreMapping, func() {
+					for _, event := range []string{
+						liveFeatures, liveNode, `{"erase_entity": {"id": "1"}}`,
+						`{"delete_node": {"id": "2"}}`, `{"delete_features": {"entity_id": "2", "group": "churn"}}`,
+					} {
+						e.appendEvents(event)
+					}
+				}, func(activity string) {
+					// The next leader has to read the log again.
+					for _, name := range e.ListNodes("outbox") {
+						if activity == "loading" {
+							e.Kill(name)
+							e.Start(name)
+							e.WaitUntilServing("outbox")
+						}
+					}
+				})
+				require.NoError(e.T, err)
+				e.appendEvents(`{"delete_node": {"id": "absent"}}`)
+				e.requireTexts("0", "live")
+				for _, id := range []string{"1", "2"} {
+					require.Nil(e.T, e.readScore(id))
+					require.Nil(e.T, e.requireRead(`{"walk": {"start_node_id": %q}}`, id).Walk.GetStart())
+				}
+				e.requireTexts("3", "file")
+				e.requireTexts("4", "file")
+			})
+		})
+	}
+}
+
+func TestWaitingLoadWritesTheRowsThatAReplacementHasRemoved(t *testing.T) {
+	runRetainedLogTest(t, func(e entityTest) {
+		other := e.beginOtherBackfill(&genpinv1.BeginBackfillRequest{Store: featureStore, Name: "other", ReplacedGroup: "churn"})
+		require.NoError(e.T, e.runWaitingLoad(other, twoStoreMapping, func() { e.appendEvents(liveFeatures) }, func(string) {}))
+		e.appendEvents(`{"delete_node": {"id": "absent"}}`)
+		e.requireTexts("0", "file")
+	})
+}
+
+func TestReplacementOfANewGroupKeepsAnErasureDuringItsCheck(t *testing.T) {
+	runRetainedLogTest(t, func(e entityTest) {
+		const groupMapping = `tables: [{table: t, features: [{group: new, id: "{id}", columns: [text]}]}]`
+		_, err := e.runObservedLoad(e.T.Context(), e.writeFile("rows.csv", formatDocuments(2, "file")), groupMapping, true, func(activity string) {
+			if activity == "checking" {
+				e.appendEvents(`{"erase_entity": {"id": "1"}}`)
+			}
+		})
+		require.NoError(e.T, err)
+		e.appendEvents(`{"delete_node": {"id": "absent"}}`)
+		for id, isPresent := range map[string]bool{"0": true, "1": false} {
+			response := e.requireRead(`{"features": {"entity_id": %q, "groups": ["new"]}}`, id)
+			require.Equal(e.T, isPresent, strings.Contains(response.String(), "file"), id)
+		}
+	})
+}
+
+func TestLoadThatWaitsLongerThanTheLogIsRetainedFailsOnlyAfterLiveWrites(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		e.runLoad(e.writeFile("first.csv", formatDocuments(1, "first")), "--group churn --id {id}")
+		for _, hasLiveWrites := range []bool{false, true} {
+			other := e.beginOtherBackfill(&genpinv1.BeginBackfillRequest{Store: graphStore, Name: fmt.Sprint("other-", hasLiveWrites)})
+			err := e.runWaitingLoad(other, twoStoreMapping, func() {
+				for range 30 {
+					if hasLiveWrites {
+						e.appendEvents(liveFeatures, liveNode)
+					} else {
+						chunk := &genpinv1.BackfillChunk{
+							Store: graphStore, BeginGeneration: other.BeginGeneration, Sequence: other.NextSequence,
+							Events: []*genpinv1.Event{{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: "absent"}}}},
+						}
+						var err error
+						other, err = e.Client.StageBackfillChunk(e.T.Context(), chunk)
+						require.NoError(e.T, err)
+					}
+					time.Sleep(time.Second)
+				}
+			}, func(string) {})
+			e.appendEvents(`{"delete_node": {"id": "absent"}}`)
+			if !hasLiveWrites {
+				require.NoError(e.T, err)
+				e.requireTexts("0", "file")
+				continue
+			}
+			require.ErrorContains(e.T, err, "no longer known")
+			e.requireTexts("0", "live")
+			require.Nil(e.T, e.findOpenBackfill(graphStore))
+			require.Nil(e.T, e.findOpenBackfill(featureStore))
+		}
 	})
 }

@@ -2765,7 +2765,11 @@ type BeginBackfillRequest struct {
 	// backfill of the store gets BACKFILL_CONFLICT. Each replacement adds about 25 bytes to the schema for good.
 	ReplacedGroup string `protobuf:"bytes,4,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
 	// The node replaces this by the name of the caller's token.
-	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// For a caller whose source is older than this call, as after a wait for another backfill: the result of an earlier
+	// CreateSourceMarker. The chunks then overwrite no live write after that generation either. They get INVALID_ARGUMENT if the
+	// log since then is no longer retained. It is ignored when a backfill is resumed, and before format version 5.
+	SourceMarker  uint64 `protobuf:"varint,6,opt,name=source_marker,json=sourceMarker,proto3" json:"source_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2833,6 +2837,13 @@ func (x *BeginBackfillRequest) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *BeginBackfillRequest) GetSourceMarker() uint64 {
+	if x != nil {
+		return x.SourceMarker
+	}
+	return 0
 }
 
 type BackfillChunk struct {
@@ -3033,7 +3044,9 @@ type BackfillState struct {
 	ReplacedGroup string `protobuf:"bytes,12,opt,name=replaced_group,json=replacedGroup,proto3" json:"replaced_group,omitempty"`
 	// The name of the token that began the backfill. A token with limits on streams or feature groups can use only its own.
 	// It is "(certificate)" for a caller without a token, and empty without TLS or before format version 5.
-	Owner         string `protobuf:"bytes,13,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,13,opt,name=owner,proto3" json:"owner,omitempty"`
+	// The chunks overwrite no live write after this generation. It is 0 if BeginBackfillRequest.source_marker was 0 or ignored.
+	SourceMarker  uint64 `protobuf:"varint,14,opt,name=source_marker,json=sourceMarker,proto3" json:"source_marker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3157,6 +3170,13 @@ func (x *BackfillState) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *BackfillState) GetSourceMarker() uint64 {
+	if x != nil {
+		return x.SourceMarker
+	}
+	return 0
 }
 
 var File_genpin_v1_append_proto protoreflect.FileDescriptor
@@ -3372,13 +3392,14 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x0fresume_position\x18\r \x01(\fR\x0eresumePosition\x12?\n" +
 	"\x0emax_source_lag\x18\x0e \x01(\v2\x19.google.protobuf.DurationR\fmaxSourceLag\x120\n" +
 	"\twrite_set\x18\x0f \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12?\n" +
-	"\x1cis_source_checkpoint_omitted\x18\x10 \x01(\bR\x19isSourceCheckpointOmitted\"\xbf\x01\n" +
+	"\x1cis_source_checkpoint_omitted\x18\x10 \x01(\bR\x19isSourceCheckpointOmitted\"\xe4\x01\n" +
 	"\x14BeginBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12.\n" +
 	"\x13require_unique_name\x18\x03 \x01(\bR\x11requireUniqueName\x12%\n" +
 	"\x0ereplaced_group\x18\x04 \x01(\tR\rreplacedGroup\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xbe\x02\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12#\n" +
+	"\rsource_marker\x18\x06 \x01(\x04R\fsourceMarker\"\xbe\x02\n" +
 	"\rBackfillChunk\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12)\n" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x1a\n" +
@@ -3395,7 +3416,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xfc\x03\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xa1\x04\n" +
 	"\rBackfillState\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +
@@ -3411,7 +3432,8 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\v \x01(\x04R\thistoryId\x12%\n" +
 	"\x0ereplaced_group\x18\f \x01(\tR\rreplacedGroup\x12\x14\n" +
-	"\x05owner\x18\r \x01(\tR\x05owner*\x9f\x01\n" +
+	"\x05owner\x18\r \x01(\tR\x05owner\x12#\n" +
+	"\rsource_marker\x18\x0e \x01(\x04R\fsourceMarker*\x9f\x01\n" +
 	"\rBackfillPhase\x12\x1e\n" +
 	"\x1aBACKFILL_PHASE_UNSPECIFIED\x10\x00\x12\x17\n" +
 	"\x13BACKFILL_PHASE_OPEN\x10\x01\x12\x1b\n" +

@@ -96,6 +96,8 @@ type Config struct {
 	Admission Admission
 	// GetStream is the method of AppendService.
 	GetStream func(context.Context, *genpinv1.GetStreamRequest) (*genpinv1.StreamState, error)
+	ReadLog   ReadLog
+	SetCount  int
 	// RecordProposal updates the metrics for a chunk that the node has proposed.
 	RecordProposal func(*ingest.Encoder)
 	Layout         *entry.Layout
@@ -107,9 +109,10 @@ type Config struct {
 
 // Service implements BeginBackfill, StageBackfillChunk and EndBackfill.
 type Service struct {
-	config            Config
-	checkpointByStore [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Pointer[liveCheckpoint]
-	chunkProposed     wait.Broadcast
+	config               Config
+	checkpointByStore    [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Pointer[liveCheckpoint]
+	earlierWritesByStore [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Pointer[earlierWrites]
+	chunkProposed        wait.Broadcast
 	// progressByStore belongs to ExpireIdle.
 	progressByStore map[genpinv1.Store]progress
 }

@@ -64,7 +64,10 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 	encoder := ingest.AcquireEncoder(s.config.Layout)
 	defer encoder.Release()
 	// A staged chunk can fail these checks later, after a drop or the deletion of its live stream.
-	checkErr := s.config.Admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.EncodeChunk(rules, chunk) })
+	isSkipped, checkErr := s.loadSkipFunction(ctx, backfill)
+	if checkErr == nil {
+		checkErr = s.config.Admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.EncodeChunk(rules, chunk, isSkipped) })
+	}
 	if checkErr == nil && backfill.ReplacedGroup != "" {
 		checkErr = checkReplacedGroup(chunk, backfill.ReplacedGroup)
 	}

@@ -22,6 +22,9 @@ type progress struct {
 func (s *Service) ExpireIdle(ctx context.Context, lastOutageTime, sampleTime time.Time) (err error) {
 	head := s.config.Cuts.GetHead()
 	for _, backfill := range head.GetBackfills() {
+		if backfill.EndGeneration != 0 || !backfill.HasEarlierWrites {
+			s.earlierWritesByStore[backfill.Store].Store(nil)
+		}
 		_, lastOffset := s.config.Bulk.GetStream(partition.GetBulkStreamName(backfill.Store))
 		previous := s.progressByStore[backfill.Store]
 		generation := max(backfill.BeginGeneration, backfill.ResumeGeneration)

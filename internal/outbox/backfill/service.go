@@ -45,6 +45,9 @@ func (s *Service) BeginBackfill(ctx context.Context, request *genpinv1.BeginBack
 				return err
 			}
 			err := draft.BeginBackfill(request.Store, request.Name, request.ReplacedGroup, request.Owner)
+			if err == nil {
+				err = draft.SetSourceMarker(request.Store, request.SourceMarker, s.config.Cuts.GetHead().LiveGeneration)
+			}
 			s.config.Sequencer.UpdatePausedStores(draft)
 			return err
 		})

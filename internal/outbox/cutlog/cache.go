@@ -129,6 +129,11 @@ func (c *cache) addCut(cut *outboxpb.Cut, headSchema *genpinv1.Schema, headLinea
 	c.mutex.Lock()
 	previous := c.GetHead()
 	head := &Head{Cut: cut, SchemaIndex: previous.SchemaIndex, Lineage: sequencer.GetLineage(cut, previous.Lineage), ApplyTime: time.Now()}
+	head.LiveGeneration = cut.Generation
+	// The bulk partition is the last.
+	if previous.Cut != nil && previous.Span == nil && cut.Span == nil && slices.Equal(cut.Offsets[:partitionCount-1], previous.Offsets[:partitionCount-1]) {
+		head.LiveGeneration = previous.LiveGeneration
+	}
 	if headSchema != nil {
 		c.tail = nil
 		c.tailBytes = 0

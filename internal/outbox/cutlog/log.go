@@ -28,6 +28,8 @@ type Head struct {
 	Lineage lineage.Lineage
 	// ApplyTime is when this node learned of the cut.
 	ApplyTime time.Time
+	// LiveGeneration is at least the newest generation with a live event.
+	LiveGeneration uint64
 }
 
 // Log is one node's access to the committed cuts. It is safe for concurrent use.

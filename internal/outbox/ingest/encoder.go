@@ -22,6 +22,8 @@ type Encoder struct {
 
 	layout    *entry.Layout
 	converter schema.Converter
+	// isSkipped is that of a running EncodeChunk.
+	isSkipped func(*genpinv1.Mutation) bool
 }
 
 var encoderPool = sync.Pool{New: func() any { return &Encoder{} }}
@@ -55,9 +57,11 @@ func (e *Encoder) EncodeAppend(rules Rules, request *genpinv1.AppendRequest, fir
 	return nil
 }
 
-// EncodeChunk replaces the body with the chunk's events.
-func (e *Encoder) EncodeChunk(rules Rules, chunk *genpinv1.BackfillChunk) *apierror.Error {
+// EncodeChunk replaces the body with the chunk's events. isSkipped, unless it is nil, selects mutations to leave out.
+func (e *Encoder) EncodeChunk(rules Rules, chunk *genpinv1.BackfillChunk, isSkipped func(*genpinv1.Mutation) bool) *apierror.Error {
 	e.reset()
+	e.isSkipped = isSkipped
+	defer func() { e.isSkipped = nil }()
 	if err := e.addEvents(rules, chunk.Events, chunk.Store); err != nil {
 		return err
 	}
@@ -98,6 +102,9 @@ func (e *Encoder) addEvent(rules Rules, event *genpinv1.Event, onlyStore genpinv
 	if onlyStore != 0 && store != onlyStore {
 		return apierror.NewInvalidField("change", apierror.GetStoreName(store),
 			"expected an event for the %s store", apierror.GetStoreName(onlyStore))
+	}
+	if e.isSkipped != nil && e.isSkipped(mutation) {
+		return nil
 	}
 	if err := e.AddMutation(e.layout.GetKeyIndex(store, mutation.Key), mutation); err != nil {
 		return apierror.New(apierror.Internal, "the event cannot be encoded: %v", err)

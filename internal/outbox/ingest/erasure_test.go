@@ -56,7 +56,7 @@ func TestErasureIsRefusedUnlessEveryStoreAppliesIt(t *testing.T) {
 	require.Equal(t, 1+4+1, shardCount)
 
 	chunk := &genpinv1.BackfillChunk{Store: genpinv1.Store_STORE_GRAPH, Events: request.Transactions[0].Events}
-	require.ErrorContains(t, encoder.EncodeChunk(rules, chunk), "append this event instead")
+	require.ErrorContains(t, encoder.EncodeChunk(rules, chunk, nil), "append this event instead")
 
 	config.Stores.Graph.MissingCapabilities = []cluster.Capability{cluster.CapabilityErasure}
 	rules.StoreWithoutErasure = config.FindStoreWithoutErasure()

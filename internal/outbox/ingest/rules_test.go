@@ -37,7 +37,7 @@ func TestNewEventsNeedTheFormatVersionAndTheCapability(t *testing.T) {
 			for _, err := range []*apierror.Error{
 				encoder.EncodeAppend(rules, &genpinv1.AppendRequest{Transactions: []*genpinv1.Transaction{transaction}}, 0),
 				encoder.EncodeAppend(rules, &genpinv1.AppendRequest{Part: &genpinv1.TransactionPart{Events: transaction.Events}}, 0),
-				encoder.EncodeChunk(rules, &genpinv1.BackfillChunk{Events: transaction.Events}),
+				encoder.EncodeChunk(rules, &genpinv1.BackfillChunk{Events: transaction.Events}, nil),
 			} {
 				require.Equal(t, isRefused, err != nil, "%s under %+v: %v", test.event, rules, err)
 				if isRefused {

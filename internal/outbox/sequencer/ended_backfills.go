@@ -14,7 +14,7 @@ func NewBackfillState(backfill *outboxpb.BackfillRecord, staged *outboxpb.Stream
 		Store: backfill.Store, Name: backfill.Name, BeginGeneration: backfill.BeginGeneration,
 		NextSequence: staged.NextSequence, ResumePosition: staged.Checkpoint, StagedEventCount: staged.StagedEventCount,
 		AdmittedEventCount: backfill.AdmittedEventCount, Phase: backfill.Phase, EndGeneration: backfill.EndGeneration,
-		ReplacedGroup: backfill.ReplacedGroup, Owner: backfill.Owner,
+		ReplacedGroup: backfill.ReplacedGroup, Owner: backfill.Owner, SourceMarker: backfill.SourceMarker,
 	}
 }
 

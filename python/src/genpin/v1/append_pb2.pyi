@@ -448,18 +448,20 @@ class StreamState(_message.Message):
     def __init__(self, stream: _Optional[str] = ..., epoch: _Optional[int] = ..., next_sequence: _Optional[int] = ..., source_checkpoint: _Optional[bytes] = ..., partition: _Optional[int] = ..., leader_address: _Optional[str] = ..., idle_ms: _Optional[int] = ..., follows_source: bool = ..., source_status: _Optional[str] = ..., is_temporary: bool = ..., staged_part_count: _Optional[int] = ..., staged_event_count: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ..., is_source_checkpoint_omitted: bool = ...) -> None: ...
 
 class BeginBackfillRequest(_message.Message):
-    __slots__ = ("store", "name", "require_unique_name", "replaced_group", "owner")
+    __slots__ = ("store", "name", "require_unique_name", "replaced_group", "owner", "source_marker")
     STORE_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     REQUIRE_UNIQUE_NAME_FIELD_NUMBER: _ClassVar[int]
     REPLACED_GROUP_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_MARKER_FIELD_NUMBER: _ClassVar[int]
     store: _common_pb2.Store
     name: str
     require_unique_name: bool
     replaced_group: str
     owner: str
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., require_unique_name: bool = ..., replaced_group: _Optional[str] = ..., owner: _Optional[str] = ...) -> None: ...
+    source_marker: int
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., require_unique_name: bool = ..., replaced_group: _Optional[str] = ..., owner: _Optional[str] = ..., source_marker: _Optional[int] = ...) -> None: ...
 
 class BackfillChunk(_message.Message):
     __slots__ = ("store", "begin_generation", "sequence", "events", "live_stream", "source_checkpoint", "resume_position", "history_id")
@@ -494,7 +496,7 @@ class EndBackfillRequest(_message.Message):
     def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., cancel: bool = ..., history_id: _Optional[int] = ...) -> None: ...
 
 class BackfillState(_message.Message):
-    __slots__ = ("store", "name", "begin_generation", "next_sequence", "resume_position", "staged_event_count", "admitted_event_count", "phase", "end_generation", "session_token", "history_id", "replaced_group", "owner")
+    __slots__ = ("store", "name", "begin_generation", "next_sequence", "resume_position", "staged_event_count", "admitted_event_count", "phase", "end_generation", "session_token", "history_id", "replaced_group", "owner", "source_marker")
     STORE_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
     BEGIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
@@ -508,6 +510,7 @@ class BackfillState(_message.Message):
     HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
     REPLACED_GROUP_FIELD_NUMBER: _ClassVar[int]
     OWNER_FIELD_NUMBER: _ClassVar[int]
+    SOURCE_MARKER_FIELD_NUMBER: _ClassVar[int]
     store: _common_pb2.Store
     name: str
     begin_generation: int
@@ -521,4 +524,5 @@ class BackfillState(_message.Message):
     history_id: int
     replaced_group: str
     owner: str
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., begin_generation: _Optional[int] = ..., next_sequence: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., staged_event_count: _Optional[int] = ..., admitted_event_count: _Optional[int] = ..., phase: _Optional[_Union[BackfillPhase, str]] = ..., end_generation: _Optional[int] = ..., session_token: _Optional[str] = ..., history_id: _Optional[int] = ..., replaced_group: _Optional[str] = ..., owner: _Optional[str] = ...) -> None: ...
+    source_marker: int
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., name: _Optional[str] = ..., begin_generation: _Optional[int] = ..., next_sequence: _Optional[int] = ..., resume_position: _Optional[bytes] = ..., staged_event_count: _Optional[int] = ..., admitted_event_count: _Optional[int] = ..., phase: _Optional[_Union[BackfillPhase, str]] = ..., end_generation: _Optional[int] = ..., session_token: _Optional[str] = ..., history_id: _Optional[int] = ..., replaced_group: _Optional[str] = ..., owner: _Optional[str] = ..., source_marker: _Optional[int] = ...) -> None: ...
