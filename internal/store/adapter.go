@@ -91,8 +91,6 @@ func emptyBackend(ctx context.Context, backend storekit.Backend) error {
 	return backend.Restore(ctx, &genpinv1.ReplicaState{}, func() ([]byte, error) { return nil, io.EOF })
 }
 
-func (adapterStorage) DiscoverShards(context.Context) ([]cluster.ShardID, error) { return nil, nil }
-
 // RemoveStrayData removes the files of a built-in engine that the host had before.
 func (s adapterStorage) RemoveStrayData(context.Context) error {
 	if err := local.RemoveFiles(s.record.node.FS, s.record.node.Directory); err != nil {

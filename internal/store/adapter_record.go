@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/wal"
@@ -16,6 +17,8 @@ const adapterRecordFileName = "adapter-shards"
 // adapterRecord is what a host remembers about backends that keep their data outside its directory.
 type adapterRecord struct {
 	node *node.Node
+	// mutex lets listHeld run beside setHeld.
+	mutex sync.Mutex
 	// HeldShards are packed (cluster.ShardID). They include those that a move brought, and that the placement no longer names.
 	HeldShards []uint32 `json:"held_shards"`
 	// OnlyShard is the shard that the node was first set up for, if that was a single one.
@@ -64,7 +67,15 @@ func (r *adapterRecord) saveFile() error {
 	return nil
 }
 
+func (r *adapterRecord) listHeld() []uint32 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Clone(r.HeldShards)
+}
+
 func (r *adapterRecord) setHeld(shard uint32, isHeld bool) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	index, exists := slices.BinarySearch(r.HeldShards, shard)
 	switch {
 	case exists == isHeld:

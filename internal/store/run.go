@@ -39,5 +39,5 @@ func RunAdapter(ctx context.Context, n *node.Node, newBackend func(*genpinv1.Sha
 	if err != nil {
 		return err
 	}
-	return host.Run(ctx, n, adapterStorage{newBackend, record})
+	return host.Run(ctx, n, &externalStorage{adapterStorage: adapterStorage{newBackend, record}})
 }

@@ -19,7 +19,9 @@ Refusing a change of the engine was the other option, but clusters of `d64f3d93`
 
 **Cost.** A host without shards that is stopped for good must be drained. The `postgres` engine makes two catalog queries at each start.
 
-**Left.** An adapter has no method that lists its shards. If its host loses its directory, it knows only those of the cluster file and the placement.
+**Adapters** have no method that lists their shards, so the last case remained for them at first. Their host now copies its list to `CLUSTER/outbox/HISTORY/adapters/shards-NODE` in the backup location, and reads it at each start.
+It reports an obstacle until it has. A new method would not have helped existing adapters, and opening every possible shard would create empty ones in their databases.
+The copy follows a change by a second, or once the location is available, because a move must not wait for the location. A host that loses its directory in between still forgets that shard.
 
-**Tests.** `TestRemovalOfTheLastShardRemovesALogThatWasNeverOpened`, `TestReleasedShardIsDeletedAfterAnOutage`, `TestHostWithAnEmptyDirectoryFindsItsSchemas`, `TestDataOfAPreviousEngineIsDeletedOrReported`,
+**Tests.** `TestRemovalOfTheLastShardRemovesALogThatWasNeverOpened`, `TestReleasedShardIsDeletedAfterAnOutage`, `TestHostWithAnEmptyDirectoryFindsItsSchemas`, `TestAdapterWithAnEmptyDirectoryDeletesAShardThatHasMovedAway`, `TestDataOfAPreviousEngineIsDeletedOrReported`,
 `TestHostHoldsErasureBackUntilItReportsNoObstacleOrIsDrained`, and the simulation's `TestHostThatMissedTheMoveOfItsShardsHoldsErasureBack`.
