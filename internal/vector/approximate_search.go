@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/bilmora/genpin/internal/arena"
-	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/vector/capped"
 )
 
@@ -20,7 +19,7 @@ type approximateSearch struct {
 	recordMatches, segmentMatches bitmap
 	matchingRows                  []uint32
 	summaries                     []rowSummary
-	filterScratch                 [limits.MaxPredicateDepth]bitmap
+	filter                        filterEvaluator
 	finalists                     []capped.Finalist
 	ranked                        []rankedRow
 }
@@ -41,7 +40,8 @@ func (x *Index) trySearchApproximately(s *search, pinned *view) (isDone bool) {
 	a.search = s
 	query := capped.Query{Vector: request.Vector, K: request.K, Effort: request.Effort, Visibility: a}
 	if s.isFiltered() {
-		query.Matches, query.MatchCount = a.findMatchingRecords(pinned)
+		query.Matches = a.findMatchingRecords(pinned)
+		query.MatchCount = query.Matches.EstimateCount()
 	}
 	var err error
 	a.finalists, err = request.Approximate.rows.Search(query, a.finalists[:0])

@@ -12,6 +12,8 @@ import (
 // bitmap is a set of rows of one segment.
 type bitmap []uint64
 
+func countWords(rowCount int) int { return (rowCount + 63) / 64 }
+
 func (b bitmap) has(row uint32) bool { return b[row/64]>>(row%64)&1 == 1 }
 
 // getBits returns the 64 bits from row on. Those beyond the bitmap are arbitrary.
@@ -27,26 +29,9 @@ func (b bitmap) addRows(rows []uint32) {
 	}
 }
 
-// addBitmap adds the rows of other, which is not longer than b.
-func (b bitmap) addBitmap(other bitmap) {
-	b = b[:len(other)]
-	for i, word := range other {
-		b[i] |= word
-	}
-}
-
-// intersect removes the rows that other, which has the same length, lacks.
-func (b bitmap) intersect(other bitmap) {
-	b = b[:len(other)]
-	for i, word := range other {
-		b[i] &= word
-	}
-}
-
 // resize returns an empty bitmap for rowCount rows, reusing the memory of b.
 func (b bitmap) resize(rowCount int) bitmap {
-	wordCount := (rowCount + 63) / 64
-	b = resizeSlice(b, wordCount)
+	b = resizeSlice(b, countWords(rowCount))
 	clear(b)
 	return b
 }
@@ -98,7 +83,7 @@ type posting struct {
 func (p *posting) add(row uint32, segmentCapacity int) {
 	if p.dense == nil && len(p.list) > segmentCapacity/128 {
 		dense := bitmap(nil).resize(segmentCapacity)
-		p.mergeInto(dense)
+		dense.addRows(p.list)
 		*p = posting{dense: dense}
 	}
 	if p.dense != nil {
@@ -106,11 +91,6 @@ func (p *posting) add(row uint32, segmentCapacity int) {
 	} else {
 		p.list = append(p.list, row)
 	}
-}
-
-func (p *posting) mergeInto(union bitmap) {
-	union.addRows(p.list)
-	union.addBitmap(p.dense)
 }
 
 func (p *posting) visitRows(visit func(row uint32)) {
@@ -141,39 +121,11 @@ func appendDistinctLabels(distinct, filters [][]string) [][]string {
 type attributes struct {
 	// rowCapacity exceeds every row, and is the length of every bitmap.
 	rowCapacity int
+	// members has the rows, unless those are all below rowCapacity.
+	members bitmap
 	// postingsMutex guards postings and tailColumns, which grow in a tail. A sorted segment has sortedColumns instead.
 	postingsMutex sync.RWMutex
 	postings      map[string]*posting
 	tailColumns   map[predicate.Column]tailColumn
 	sortedColumns map[predicate.Column]*sortedColumn
-}
-
-// evaluateFilters sets *matches to the rows that have a label of every set of query, and match its predicate. query has
-// at least one of both. scratch has limits.MaxPredicateDepth elements.
-func (s *attributes) evaluateFilters(query *search, matches *bitmap, scratch []bitmap) {
-	s.postingsMutex.RLock()
-	defer s.postingsMutex.RUnlock()
-	filters := query.filters
-	if program := query.request.Predicate; program != nil {
-		s.evaluateExpression(&program.Root, scratch)
-		*matches = append((*matches)[:0], scratch[0]...)
-	} else {
-		*matches = matches.resize(s.rowCapacity)
-		s.addLabelMatches(filters[0], *matches)
-		filters = filters[1:]
-	}
-	for _, labels := range filters {
-		scratch[0] = scratch[0].resize(s.rowCapacity)
-		s.addLabelMatches(labels, scratch[0])
-		matches.intersect(scratch[0])
-	}
-}
-
-// addLabelMatches adds the rows with one of labels to matches. It needs s.postingsMutex.
-func (s *attributes) addLabelMatches(labels []string, matches bitmap) {
-	for _, label := range labels {
-		if list := s.postings[label]; list != nil {
-			list.mergeInto(matches)
-		}
-	}
 }

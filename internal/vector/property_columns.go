@@ -72,13 +72,13 @@ func (s *attributes) addProperties(row uint32, properties []byte) {
 	})
 }
 
-// addMatches adds the rows that satisfy a comparison to matches.
-func (c *tailColumn) addMatches(comparison *predicate.Expression, matches bitmap) {
+// addMatches adds the rows that satisfy a comparison to the open clause of matches.
+func (c *tailColumn) addMatches(comparison *predicate.Expression, matches *filterEvaluator) {
 	switch {
 	case comparison.Kind != predicate.InSet:
 		for _, keys := range c.extremes {
 			if comparison.IsSatisfiedBy(keys.lowest) || comparison.IsSatisfiedBy(keys.highest) {
-				matches.addRows([]uint32{keys.row})
+				matches.getListedRows().add(keys.row)
 			}
 		}
 	case len(comparison.Keys) <= len(c.rowsByKey):
@@ -112,8 +112,8 @@ func (c *sortedColumn) findKey(key string) int {
 	return sort.Search(c.countKeys(), func(index int) bool { return string(c.getKey(index)) >= key })
 }
 
-// addMatches adds the rows that satisfy a comparison to matches.
-func (c *sortedColumn) addMatches(comparison *predicate.Expression, matches bitmap) {
+// addMatches adds the rows that satisfy a comparison to the open clause of matches.
+func (c *sortedColumn) addMatches(comparison *predicate.Expression, matches *filterEvaluator) {
 	if comparison.Kind == predicate.InSet {
 		c.addSetMatches(comparison.Keys, matches)
 		return
@@ -136,7 +136,7 @@ func (c *sortedColumn) addMatches(comparison *predicate.Expression, matches bitm
 	}
 }
 
-func (c *sortedColumn) addSetMatches(keys []string, matches bitmap) {
+func (c *sortedColumn) addSetMatches(keys []string, matches *filterEvaluator) {
 	for _, key := range keys {
 		index := c.findKey(key)
 		if index == c.countKeys() || string(c.getKey(index)) != key {
@@ -281,53 +281,5 @@ func (c *sortedColumn) buildBitmaps(rowCount int, hasRanges bool) {
 		next := checkpointCount - step
 		c.after[next-1] = slices.Clone(c.after[next])
 		c.after[next-1].addRows(c.rows[c.getCheckpoint(next-1):c.getCheckpoint(next)])
-	}
-}
-
-// evaluateExpression sets scratch[0] to the rows of s that match expression, and may overwrite one further element of
-// scratch for each level of nesting. It needs s.postingsMutex.
-func (s *attributes) evaluateExpression(expression *predicate.Expression, scratch []bitmap) {
-	if len(expression.Operands) == 0 {
-		scratch[0] = scratch[0].resize(s.rowCapacity)
-		s.addComparisonMatches(expression, scratch[0])
-		return
-	}
-	s.evaluateExpression(&expression.Operands[0], scratch)
-	matches := scratch[0]
-	for index := 1; index < len(expression.Operands); index++ {
-		s.evaluateExpression(&expression.Operands[index], scratch[1:])
-		if expression.Kind == predicate.AllOf {
-			matches.intersect(scratch[1])
-		} else {
-			matches.addBitmap(scratch[1])
-		}
-	}
-	if expression.Kind == predicate.NoneOf {
-		for index := range matches {
-			matches[index] = ^matches[index]
-		}
-		if usedBitCount := s.rowCapacity % 64; usedBitCount > 0 {
-			matches[len(matches)-1] &= 1<<usedBitCount - 1
-		}
-	}
-}
-
-func (s *attributes) addComparisonMatches(comparison *predicate.Expression, matches bitmap) {
-	if comparison.Kind == predicate.HasLabel {
-		s.addLabelMatches(comparison.Keys, matches)
-		return
-	}
-	s.addColumnMatches(comparison.Column, comparison, matches)
-	if comparison.HasExtendedTimes {
-		s.addColumnMatches(predicate.Column{Property: comparison.Column.Property, Type: predicate.ExtendedTime}, comparison, matches)
-	}
-}
-
-func (s *attributes) addColumnMatches(name predicate.Column, comparison *predicate.Expression, matches bitmap) {
-	if column := s.sortedColumns[name]; column != nil {
-		column.addMatches(comparison, matches)
-	} else {
-		tail := s.tailColumns[name]
-		tail.addMatches(comparison, matches)
 	}
 }

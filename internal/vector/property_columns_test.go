@@ -24,8 +24,9 @@ func TestRangeOnATailDoesNotVisitTheKeysOfLists(t *testing.T) {
 		0b110: {Kind: predicate.AtLeast, Bound: "199"},
 		0b100: {Kind: predicate.AtLeast, Bound: "200"},
 	} {
-		matches := bitmap(nil).resize(rowCount)
-		column.addMatches(comparison, matches)
+		evaluator := filterEvaluator{source: &attributes{rowCapacity: rowCount}}
+		column.addMatches(comparison, &evaluator)
+		matches := evaluator.getListedRows()
 		require.EqualValues(t, expected, matches[0], "%+v", comparison)
 	}
 }

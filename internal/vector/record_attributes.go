@@ -9,11 +9,7 @@ import (
 
 // recordAttributes are the attributes of a sorted segment with its records in place of its rows. The entries of an
 // approximate index name records, so testing one against a filter reads one bit of a bitmap that fits the cache.
-type recordAttributes struct {
-	attributes
-	// members has the records of the segment. A negation matches the others too.
-	members bitmap
-}
+type recordAttributes struct{ attributes }
 
 // getRecordAttributes builds its result at the first call, which takes tens of milliseconds for a million rows.
 func (s *sortedSegment) getRecordAttributes() *recordAttributes {
@@ -58,16 +54,11 @@ func (r *recordAttributes) translateSegment(source *segment) {
 	}
 }
 
-// findMatchingRecords returns the records of pinned that match the query's filters, and their number. It leaves out
-// some that are not visible.
-func (a *approximateSearch) findMatchingRecords(pinned *view) (records capped.RowSet, matchCount int) {
+// findMatchingRecords returns the records of pinned that match the query's filters. It leaves out some that are not visible.
+func (a *approximateSearch) findMatchingRecords(pinned *view) capped.RowSet {
 	a.recordMatches = a.recordMatches[:0]
 	if live := pinned.getLive(); live.mayHaveVisibleRow(a.generation) {
-		byRecord := live.getRecordAttributes()
-		byRecord.evaluateFilters(a.search, &a.recordMatches, a.filterScratch[:])
-		if a.request.Predicate != nil {
-			a.recordMatches.intersect(byRecord.members)
-		}
+		a.recordMatches = a.filter.evaluateFilters(&live.getRecordAttributes().attributes, a.search, a.recordMatches)
 	}
 	for _, source := range pinned.sorted[1:] {
 		a.addMatchingRecords(&source.segment)
@@ -80,7 +71,7 @@ func (a *approximateSearch) findMatchingRecords(pinned *view) (records capped.Ro
 		a.index.chargeTailTime(time.Since(tailStart))
 	}
 	a.recordMatches = append(a.recordMatches, 0)
-	return capped.RowSet(a.recordMatches), a.recordMatches.countRows(span{0, uint32(64 * len(a.recordMatches))})
+	return capped.RowSet(a.recordMatches)
 }
 
 // addMatchingRecords translates the matches of a small segment one by one.
@@ -89,7 +80,7 @@ func (a *approximateSearch) addMatchingRecords(source *segment) {
 		return
 	}
 	rowCount := source.rowCount.Load()
-	source.evaluateFilters(a.search, &a.segmentMatches, a.filterScratch[:])
+	a.segmentMatches = a.filter.evaluateFilters(&source.attributes, a.search, a.segmentMatches)
 	// Copying the summaries in a loop without a branch on them overlaps their cache misses.
 	a.matchingRows = a.segmentMatches.appendRows(a.matchingRows[:0], span{0, rowCount})
 	a.summaries = resizeSlice(a.summaries, len(a.matchingRows))

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
 
@@ -26,13 +25,13 @@ type scanner struct {
 	// pendingRows have reached a threshold in the last chunk. Their summaries are being prefetched.
 	pendingRows []pendingRow
 
-	filterScratch [limits.MaxPredicateDepth]bitmap
-	pruned        []prunedSegment
-	probes        []probe
-	clusterMasks  [maxAnchorCount / 8]byte
-	clusters      []uint32
-	groups        groupList
-	sample        []candidate
+	filter       filterEvaluator
+	pruned       []prunedSegment
+	probes       []probe
+	clusterMasks [maxAnchorCount / 8]byte
+	clusters     []uint32
+	groups       groupList
+	sample       []candidate
 }
 
 func (x *Index) newScanner() *scanner {

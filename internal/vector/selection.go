@@ -93,10 +93,10 @@ func (s *scanner) selectRows(query *search, pinned *view) (tailTime time.Duratio
 		selected.isFiltered = query.isFiltered()
 		if isTail := i >= len(pinned.sorted); isTail && query.request.Predicate != nil {
 			start := time.Now()
-			source.evaluateFilters(query, &selected.matches, s.filterScratch[:])
+			selected.matches = s.filter.evaluateFilters(&source.attributes, query, selected.matches)
 			tailTime += time.Since(start)
 		} else if selected.isFiltered {
-			source.evaluateFilters(query, &selected.matches, s.filterScratch[:])
+			selected.matches = s.filter.evaluateFilters(&source.attributes, query, selected.matches)
 		}
 		if i < len(pinned.sorted) {
 			rows.end = pinned.sorted[i].findUnclusteredRows(query.generation).end

@@ -30,14 +30,48 @@ func (r RowSet) getBit(row uint32) int { return int(r[min(int(row/64), len(r)-1)
 // removeRow takes a row that is or was a member.
 func (r RowSet) removeRow(row uint32) { r[row/64] &^= 1 << (row % 64) }
 
-// appendRows appends the members below end.
+// EstimateCount returns about the number of members, from a sample of the cache lines of a large set.
+func (r RowSet) EstimateCount() (count int) {
+	const lineWords, sampledLineCount = 8, 256
+	stride := max(len(r)/(lineWords*sampledLineCount), 1)
+	for first := 0; first < len(r); first += lineWords * stride {
+		for _, word := range r[first:min(first+lineWords, len(r))] {
+			count += stride * bits.OnesCount64(word)
+		}
+	}
+	return count
+}
+
+// appendRows appends the members below end, in no order. No branch depends on a word, because the processor would
+// mispredict one for almost every member of a sparse set.
 func (r RowSet) appendRows(rows []uint32, end int) []uint32 {
-	for index, word := range r {
-		for ; word != 0; word &= word - 1 {
-			if row := 64*index + bits.TrailingZeros64(word); row < end {
-				rows = append(rows, uint32(row))
+	const chunkWords = 256
+	var words [chunkWords]uint64
+	var firstRows [chunkWords]uint32
+	first := len(rows)
+	for start := 0; start < len(r); start += chunkWords {
+		count := 0
+		for index, word := range r[start:min(start+chunkWords, len(r))] {
+			words[uint8(count)], firstRows[uint8(count)] = word, uint32(64*(start+index))
+			count += int((word | -word) >> 63)
+		}
+		// Each round takes the lowest member of every word that still has one.
+		for count > 0 {
+			rows = slices.Grow(rows, count)[:len(rows)+count]
+			taken := rows[len(rows)-count:]
+			count = 0
+			for index := range taken {
+				word, firstRow := words[uint8(index)], firstRows[uint8(index)]
+				taken[index] = firstRow + uint32(bits.TrailingZeros64(word))
+				word &= word - 1
+				words[uint8(count)], firstRows[uint8(count)] = word, firstRow
+				count += int((word | -word) >> 63)
 			}
 		}
+	}
+	if 64*(len(r)-1) > end {
+		valid := slices.DeleteFunc(rows[first:], func(row uint32) bool { return int(row) >= end })
+		return rows[:first+len(valid)]
 	}
 	return rows
 }

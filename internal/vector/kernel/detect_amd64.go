@@ -19,6 +19,7 @@ func detectAcceleratedSets() []*Set {
 		selectClusters: selectClustersAVX2, listGroups: listGroupsAVX2, screenSketches: screenSketchesAVX2,
 		prefetchList: prefetchListAMD64, widen: widenAVX2, quantize: quantizeAVX2, subtractCenter: subtractCenterAVX2, dotExact: dotExactAVX2,
 		multiplyCodes: multiplyCodesAVX2, scanEntries: scanEntriesAVX2, measureDistances: measureDistancesAVX2,
+		intersectClauses: intersectClausesAVX2,
 	}
 	if !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VL || !cpu.X86.HasAVX512DQ || !cpu.X86.HasAVX512VNNI {
 		return []*Set{&avx2}

@@ -69,6 +69,7 @@ type Set struct {
 	multiplyCodes    func(rows **int8, count int, query *int16, width int, products *int32)
 	scanEntries      func(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
 	measureDistances func(rows **uint64, count int, planes *uint64, wordCount int, results *uint64)
+	intersectClauses func(result *uint64, wordCount int, terms *byte, termCount int)
 }
 
 // Supported returns the sets that this CPU can run, the fastest first.

@@ -5527,6 +5527,65 @@ word:
 	VZEROUPPER
 	RET
 
+// func intersectClausesAVX2(result *uint64, wordCount int, terms *byte, termCount int)
+// Requires: AVX, AVX2, MMX+
+TEXT ·intersectClausesAVX2(SB), NOSPLIT, $0-32
+	MOVQ  result+0(FP), AX
+	MOVQ  wordCount+8(FP), CX
+	MOVQ  terms+16(FP), DX
+	MOVQ  termCount+24(FP), BX
+	VPXOR Y2, Y2, Y2
+	VPXOR Y4, Y4, Y4
+	VPXOR Y6, Y6, Y6
+	VPXOR Y8, Y8, Y8
+	XORQ  SI, SI
+
+step:
+	VPCMPEQD Y2, Y2, Y1
+	VPCMPEQD Y2, Y2, Y3
+	VPCMPEQD Y2, Y2, Y5
+	VPCMPEQD Y2, Y2, Y7
+	MOVQ     DX, DI
+	MOVQ     BX, R8
+
+term:
+	MOVQ         (DI), R9
+	PREFETCHT0   768(R9)(SI*8)
+	PREFETCHT0   832(R9)(SI*8)
+	VPOR         (R9)(SI*8), Y2, Y2
+	VPOR         32(R9)(SI*8), Y4, Y4
+	VPOR         64(R9)(SI*8), Y6, Y6
+	VPOR         96(R9)(SI*8), Y8, Y8
+	CMPQ         24(DI), $0x01
+	JE           next
+	VPBROADCASTQ 24(DI), Y0
+	VPXOR        Y0, Y2, Y2
+	VPAND        Y2, Y1, Y1
+	VPXOR        Y2, Y2, Y2
+	VPXOR        Y0, Y4, Y4
+	VPAND        Y4, Y3, Y3
+	VPXOR        Y4, Y4, Y4
+	VPXOR        Y0, Y6, Y6
+	VPAND        Y6, Y5, Y5
+	VPXOR        Y6, Y6, Y6
+	VPXOR        Y0, Y8, Y8
+	VPAND        Y8, Y7, Y7
+	VPXOR        Y8, Y8, Y8
+
+next:
+	ADDQ    $0x00000020, DI
+	DECQ    R8
+	JG      term
+	VMOVDQU Y1, (AX)(SI*8)
+	VMOVDQU Y3, 32(AX)(SI*8)
+	VMOVDQU Y5, 64(AX)(SI*8)
+	VMOVDQU Y7, 96(AX)(SI*8)
+	ADDQ    $0x00000010, SI
+	CMPQ    SI, CX
+	JL      step
+	VZEROUPPER
+	RET
+
 // func transformAVX2(values *float32, weights *float32, length int)
 // Requires: AVX
 TEXT ·transformAVX2(SB), NOSPLIT, $0-24

@@ -117,6 +117,9 @@ func scanEntriesAVX2(tasks *byte, count int, tables *byte, width int, sumGain in
 func measureDistancesAVX2(rows **uint64, count int, planes *uint64, wordCount int, results *uint64)
 
 //go:noescape
+func intersectClausesAVX2(result *uint64, wordCount int, terms *byte, termCount int)
+
+//go:noescape
 func transformAVX2(values *float32, weights *float32, length int)
 
 func runPeakVNNI(iterationCount int)

@@ -47,6 +47,7 @@ func main() {
 	generateScanEntries("scanEntriesAVX512", ZMM, VPANDD)
 	generateScanEntries("scanEntriesAVX2", YMM, func(operands ...Op) { VPAND(operands[0], operands[1], operands[2]) })
 	generateMeasureDistances()
+	generateIntersectClauses()
 	generateTransform()
 	generatePeak()
 	Generate()
