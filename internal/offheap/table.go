@@ -1,6 +1,8 @@
 package offheap
 
 import (
+	"math"
+	"math/bits"
 	"sync/atomic"
 	"unsafe"
 )
@@ -44,6 +46,17 @@ func (t *Table[T]) CountRows() int { return len(*t.chunks.Load()) * int(t.chunkR
 // GetRow returns the elements of a valid row.
 func (t *Table[T]) GetRow(row uint32) []T {
 	return (*t.chunks.Load())[row/t.chunkRows][int(row%t.chunkRows)*t.width:][:t.width]
+}
+
+// LocateRows sets addresses[i] to that of the valid row rows[i]. It is GetRow without a division for each row.
+func (t *Table[T]) LocateRows(addresses []*T, rows []uint32) {
+	chunks, chunkRows, width := *t.chunks.Load(), uint64(t.chunkRows), uint64(t.width)
+	reciprocal := math.MaxUint64 / chunkRows
+	addresses = addresses[:len(rows)]
+	for i, row := range rows {
+		chunk, _ := bits.Mul64(uint64(row)+1, reciprocal)
+		addresses[i] = &chunks[chunk][(uint64(row)-chunk*chunkRows)*width]
+	}
 }
 
 // CountBytes returns the number of bytes allocated outside files.

@@ -23,6 +23,9 @@ func TestTableKeepsItsRowsInMemoryAndInFiles(t *testing.T) {
 	}
 	for row := range uint32(rowCount) {
 		require.Equal(t, []uint32{row, 1, row}, table.GetRow(row))
+		var addresses [1]*uint32
+		table.LocateRows(addresses[:], []uint32{row})
+		require.Same(t, &table.GetRow(row)[0], addresses[0])
 	}
 	require.InDelta(t, 12*rowCount/10, table.CountBytes(), chunkBytes)
 	files, err := os.ReadDir(directory)

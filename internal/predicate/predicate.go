@@ -10,8 +10,6 @@
 package predicate
 
 import (
-	"slices"
-
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/values"
 	"github.com/bilmora/genpin/internal/wire"
@@ -150,11 +148,12 @@ func VisitComparisons(source *genpinv1.Predicate, visit func(comparison *genpinv
 	if source == nil {
 		return
 	}
-	operands := slices.Concat(source.AllOf, source.AnyOf, source.NoneOf)
-	if len(operands) == 0 {
+	if len(source.AllOf)+len(source.AnyOf)+len(source.NoneOf) == 0 {
 		visit(source)
 	}
-	for _, operand := range operands {
-		VisitComparisons(operand, visit)
+	for _, operands := range [...][]*genpinv1.Predicate{source.AllOf, source.AnyOf, source.NoneOf} {
+		for _, operand := range operands {
+			VisitComparisons(operand, visit)
+		}
 	}
 }

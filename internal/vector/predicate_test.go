@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -62,6 +63,31 @@ func TestPredicatesAgreeWithNaiveEvaluator(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// Its bounds become frequent, and its clauses need more scratch bitmaps than there are.
+func TestRepeatedPredicateWithManyRangesKeepsItsResult(t *testing.T) {
+	m := newModel(t, Options{Dimension: 2, Metric: Cosine})
+	for number := range 3000 {
+		properties, err := structpb.NewStruct(map[string]any{"price": number, "size": []any{number % 1000, 2000 + number%7}})
+		require.NoError(t, err)
+		m.putWithProperties(fmt.Sprint(number), []float32{1, 0}, 1, properties)
+	}
+	m.merge()
+	source, err := predicate.Parse(
+		"price >= 101 and price < 2503 and size < 777 and size > 2001 and price > 205 and not (price > 2401 or size < 11)")
+	require.NoError(t, err)
+	program, refusal := predicate.Compile("", source, predicate.InSearchQuery)
+	require.Nil(t, refusal)
+	query := Query{Generation: 1, Vector: []float32{1, 0}, K: len(m.rows)}
+	expected := slices.DeleteFunc(m.searchByBruteForce(query), func(hit Hit) bool {
+		number, _ := strconv.Atoi(string(hit.ID))
+		return number <= 205 || number > 2401 || number%1000 >= 777 || number%1000 < 11 || number%7 < 2
+	})
+	query.Predicate = program
+	for range minRangeUseCount + 1 {
+		require.NoError(t, compareResult(m.search(query)[0], expected))
 	}
 }
 

@@ -61,6 +61,7 @@ type sortedColumn struct {
 	before, after []bitmap
 	// frequentRows is keyed by the index of a key.
 	frequentRows map[int]bitmap
+	ranges       rangeCache
 }
 
 // addProperties adds the keys of an encoded google.protobuf.Struct to a tail. It needs s.postingsMutex.
@@ -118,22 +119,37 @@ func (c *sortedColumn) addMatches(comparison *predicate.Expression, matches *fil
 		c.addSetMatches(comparison.Keys, matches)
 		return
 	}
-	boundary := c.entryStarts[c.findKey(comparison.Bound)]
+	entries := entryRange{comparison.Kind, c.entryStarts[c.findKey(comparison.Bound)]}
+	whole, remaining := c.splitRange(entries)
+	if whole != nil {
+		cached := c.ranges.getRows(entries, func() bitmap {
+			rows := slices.Clone(whole)
+			rows.addRows(remaining)
+			return rows
+		})
+		if cached != nil {
+			whole, remaining = cached, nil
+		}
+	}
+	matches.addBitmap(whole)
+	matches.addRows(remaining)
+}
+
+// splitRange returns the rows of entries as the bitmap of a checkpoint, which is nil unless c is dense, and the others.
+func (c *sortedColumn) splitRange(entries entryRange) (whole bitmap, remaining []uint32) {
+	boundary := entries.boundary
 	// The boundary is between this checkpoint and the next.
 	checkpoint := min(boundary*checkpointCount/len(c.rows), checkpointCount-1)
 	isDense := c.before != nil
 	switch {
-	case comparison.Kind == predicate.Below && isDense:
-		matches.addBitmap(c.before[checkpoint])
-		matches.addRows(c.rows[c.getCheckpoint(checkpoint):boundary])
-	case comparison.Kind == predicate.Below:
-		matches.addRows(c.rows[:boundary])
+	case entries.kind == predicate.Below && isDense:
+		return c.before[checkpoint], c.rows[c.getCheckpoint(checkpoint):boundary]
+	case entries.kind == predicate.Below:
+		return nil, c.rows[:boundary]
 	case isDense:
-		matches.addBitmap(c.after[checkpoint+1])
-		matches.addRows(c.rows[boundary:c.getCheckpoint(checkpoint+1)])
-	default:
-		matches.addRows(c.rows[boundary:])
+		return c.after[checkpoint+1], c.rows[boundary:c.getCheckpoint(checkpoint+1)]
 	}
+	return nil, c.rows[boundary:]
 }
 
 func (c *sortedColumn) addSetMatches(keys []string, matches *filterEvaluator) {

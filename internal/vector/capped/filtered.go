@@ -42,36 +42,12 @@ func (r RowSet) EstimateCount() (count int) {
 	return count
 }
 
-// appendRows appends the members below end, in no order. No branch depends on a word, because the processor would
-// mispredict one for almost every member of a sparse set.
-func (r RowSet) appendRows(rows []uint32, end int) []uint32 {
-	const chunkWords = 256
-	var words [chunkWords]uint64
-	var firstRows [chunkWords]uint32
-	first := len(rows)
-	for start := 0; start < len(r); start += chunkWords {
-		count := 0
-		for index, word := range r[start:min(start+chunkWords, len(r))] {
-			words[uint8(count)], firstRows[uint8(count)] = word, uint32(64*(start+index))
-			count += int((word | -word) >> 63)
-		}
-		// Each round takes the lowest member of every word that still has one.
-		for count > 0 {
-			rows = slices.Grow(rows, count)[:len(rows)+count]
-			taken := rows[len(rows)-count:]
-			count = 0
-			for index := range taken {
-				word, firstRow := words[uint8(index)], firstRows[uint8(index)]
-				taken[index] = firstRow + uint32(bits.TrailingZeros64(word))
-				word &= word - 1
-				words[uint8(count)], firstRows[uint8(count)] = word, firstRow
-				count += int((word | -word) >> 63)
-			}
-		}
-	}
-	if 64*(len(r)-1) > end {
-		valid := slices.DeleteFunc(rows[first:], func(row uint32) bool { return int(row) >= end })
-		return rows[:first+len(valid)]
+// appendRows appends the members below end, in no order.
+func (r RowSet) appendRows(kernels *kernel.Set, rows []uint32, end int) []uint32 {
+	wholeCount := min(end/64, len(r)-1)
+	rows = kernels.AppendSetBits(rows, r[:wholeCount])
+	for word := r[wholeCount] & (1<<(end%64) - 1); word != 0; word &= word - 1 {
+		rows = append(rows, uint32(64*wholeCount+bits.TrailingZeros64(word)))
 	}
 	return rows
 }
@@ -188,7 +164,7 @@ func (s *searcher) refineSlots(batch []candidate) {
 func (s *searcher) scanMatches(maxBlockCount int) bool {
 	x := s.index
 	validCount := min(x.codes.CountRows(), x.sketches.CountRows(), x.states.CountRows())
-	s.matches = s.query.Matches.appendRows(s.matches[:0], validCount)
+	s.matches = s.query.Matches.appendRows(s.scanner.kernels, s.matches[:0], validCount)
 	s.sketchCaps = padCaps(s.appendSketchCaps(s.sketchCaps[:0], s.matches))
 	caps := s.sketchCaps
 	// A few hundred of the highest caps give a threshold, which spares most others from being sorted.
@@ -230,7 +206,16 @@ func (s *searcher) refineMatches(batch []candidate) (blockCount int) {
 	}
 	s.isAccepted = resizeSlice(s.isAccepted, len(batch))
 	s.query.Visibility.TestVisibility(s.rows, s.isAccepted)
-	for i, estimate := range s.estimateScores(s.rows) {
+	estimates := s.estimateScores(s.rows)
+	// Most rows need only their first list. Finding its entry is a chain of cache misses, whose first ones overlap here.
+	for i, row := range s.rows {
+		if s.isAccepted[i] {
+			list := s.index.getState(row).lists[0]
+			s.prefetchCentroid(list)
+			s.index.lists.prefetchList(list)
+		}
+	}
+	for i, estimate := range estimates {
 		row := s.rows[i]
 		estimateError := s.computeEstimateError(row)
 		if s.isAccepted[i] && estimate+estimateError >= s.threshold {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/offheap"
 	"github.com/bilmora/genpin/internal/vector/kernel"
 )
@@ -263,6 +264,12 @@ func (r *route) descendLevel() {
 	floor := max(r.floor-r.levelStep, lowestCap)
 	r.scanGroups(int16(floor), int16(r.floor-1))
 	r.admitLists(floor, r.floor-1)
+}
+
+// prefetchCentroid starts loading what rankList reads first.
+func (r *route) prefetchCentroid(list uint32) {
+	kernel.PrefetchSlice(r.directory.centroids.getRow(list))
+	arena.PrefetchValue(&r.directory.memberships[list])
 }
 
 // rankList returns the element that r.lists has or would get for list, without descending.

@@ -321,9 +321,9 @@ func (s *searcher) refineCandidates(lead int32) {
 func (s *searcher) estimateScores(rows []uint32) []float32 {
 	usesNorms := s.directory.space.UsesNorms
 	s.probe.rows = resizeSlice(s.probe.rows, len(rows))
-	for i, row := range rows {
-		s.probe.rows[i] = &s.index.codes.GetRow(row)[0]
-		if usesNorms {
+	s.index.codes.LocateRows(s.probe.rows, rows)
+	if usesNorms {
+		for _, row := range rows {
 			arena.PrefetchValue(s.index.getState(row))
 		}
 	}

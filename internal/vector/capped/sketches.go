@@ -68,11 +68,14 @@ func (q *sketchQuery) setQuery(source *scanner, effort int) {
 	q.sumOffset = maxLevel*int32(len(source.codes))*source.sumGain + int32(margin*source.marginUnit)
 }
 
-// computeCap returns the estimate of a sketch plus its margin, in capUnit.
-func (q *sketchQuery) computeCap(sketch kernel.RowDistance, groupScores []int16) int16 {
-	signTerm := int64(int16(sketch.Header)) * int64(q.sumOffset-q.sumGain*int32(sketch.Distance))
-	groupTerm := int64(int16(sketch.Header>>16)) * 2 * int64(groupScores[sketch.Header>>32])
-	return saturateInt16(int32((signTerm + groupTerm) >> 15))
+// computeCaps sets caps to the estimates of q.distances plus their margin, in capUnit.
+func (q *sketchQuery) computeCaps(caps, groupScores []int16) {
+	sumOffset, sumGain := q.sumOffset, q.sumGain
+	for i, sketch := range q.distances[:len(caps)] {
+		signTerm := int64(int16(sketch.Header)) * int64(sumOffset-sumGain*int32(sketch.Distance))
+		groupTerm := int64(int16(sketch.Header>>16)) * 2 * int64(groupScores[sketch.Header>>32])
+		caps[i] = saturateInt16(int32((signTerm + groupTerm) >> 15))
+	}
 }
 
 // appendSketchCaps appends the cap of each of rows.
@@ -82,14 +85,11 @@ func (s *searcher) appendSketchCaps(caps []int16, rows []uint32) []int16 {
 	q := &s.sketchQuery
 	for chunk := range slices.Chunk(rows, chunkRows) {
 		q.sketches = resizeSlice(q.sketches, 2*chunkRows)[:len(chunk)]
-		for i, row := range chunk {
-			q.sketches[i] = &s.index.sketches.GetRow(row)[0]
-		}
+		s.index.sketches.LocateRows(q.sketches, chunk)
 		q.distances = resizeSlice(q.distances, len(chunk))
 		s.scanner.kernels.MeasureDistances(q.sketches, q.planes, q.distances)
-		for _, distance := range q.distances {
-			caps = append(caps, q.computeCap(distance, s.groupScores))
-		}
+		caps = slices.Grow(caps, len(chunk))[:len(caps)+len(chunk)]
+		q.computeCaps(caps[len(caps)-len(chunk):], s.groupScores)
 	}
 	return caps
 }

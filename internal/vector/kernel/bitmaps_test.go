@@ -31,3 +31,24 @@ func TestIntersectClausesEvaluatesEveryWord(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendSetBitsListsEachBitOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 2))
+	for _, wordCount := range []int{0, 1, listedChunkWords, 2*listedChunkWords + 3} {
+		for _, density := range []float64{0, 0.005, 0.3, 1} {
+			words := make([]uint64, wordCount)
+			expected := []uint32{7}
+			for index := range uint32(64 * wordCount) {
+				if random.Float64() < density {
+					words[index/64] |= 1 << (index % 64)
+					expected = append(expected, index)
+				}
+			}
+			for _, set := range Supported() {
+				actual := set.AppendSetBits([]uint32{7}, words)
+				slices.Sort(actual[1:])
+				require.Equal(t, expected, actual, "%s, %d words, density %g", set.Name, wordCount, density)
+			}
+		}
+	}
+}

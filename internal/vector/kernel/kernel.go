@@ -70,6 +70,7 @@ type Set struct {
 	scanEntries      func(tasks *byte, count int, tables *byte, width int, sumGain int16, caps *int16)
 	measureDistances func(rows **uint64, count int, planes *uint64, wordCount int, results *uint64)
 	intersectClauses func(result *uint64, wordCount int, terms *byte, termCount int)
+	listSetBits      func(chunk *uint64, firstIndex uint32, indexes *uint32) int
 }
 
 // Supported returns the sets that this CPU can run, the fastest first.

@@ -5586,6 +5586,65 @@ next:
 	VZEROUPPER
 	RET
 
+// func listSetBitsAVX512(chunk *uint64, firstIndex uint32, indexes *uint32) int
+// Requires: AVX, AVX512CD, AVX512F, POPCNT
+TEXT ·listSetBitsAVX512(SB), NOSPLIT, $0-32
+	MOVQ chunk+0(FP), AX
+	MOVQ indexes+16(FP), CX
+
+	// highestIndexes has the index of the highest bit of each lane.
+	MOVQ         $0x0807060504030201, DX
+	VMOVQ        DX, X0
+	MOVQ         $0x100f0e0d0c0b0a09, DX
+	VPINSRQ      $0x01, DX, X0, X0
+	VPMOVZXBD    X0, Z0
+	VPSLLD       $0x05, Z0, Z0
+	MOVL         firstIndex+8(FP), DX
+	DECL         DX
+	VPBROADCASTD DX, Z1
+	VPADDD       Z1, Z0, Z0
+	MOVL         $0x00000200, DX
+	VPBROADCASTD DX, Z1
+	MOVL         $0x80000000, DX
+	VPBROADCASTD DX, Z2
+	XORQ         BX, BX
+	XORQ         SI, SI
+
+line:
+	VMOVDQU32 (AX)(BX*1), Z3
+	VPTESTMD  Z3, Z3, K1
+
+bits:
+	VPLZCNTD    Z3, Z4
+	VPSUBD      Z4, Z0, Z5
+	VPCOMPRESSD Z5, K1, Z5
+	VMOVDQU32   Z5, (CX)(SI*4)
+	KMOVW       K1, DX
+	POPCNTL     DX, DX
+	ADDQ        DX, SI
+	VPSRLVD     Z4, Z2, Z5
+	VPXORD      Z5, Z3, Z3
+	VPTESTMD    Z3, Z3, K1
+	VPLZCNTD    Z3, Z4
+	VPSUBD      Z4, Z0, Z5
+	VPCOMPRESSD Z5, K1, Z5
+	VMOVDQU32   Z5, (CX)(SI*4)
+	KMOVW       K1, DX
+	POPCNTL     DX, DX
+	ADDQ        DX, SI
+	VPSRLVD     Z4, Z2, Z5
+	VPXORD      Z5, Z3, Z3
+	VPTESTMD    Z3, Z3, K1
+	KORTESTW    K1, K1
+	JNE         bits
+	VPADDD      Z1, Z0, Z0
+	ADDQ        $0x00000040, BX
+	CMPQ        BX, $0x00000800
+	JL          line
+	VZEROUPPER
+	MOVQ        SI, ret+24(FP)
+	RET
+
 // func transformAVX2(values *float32, weights *float32, length int)
 // Requires: AVX
 TEXT ·transformAVX2(SB), NOSPLIT, $0-24

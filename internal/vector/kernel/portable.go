@@ -30,7 +30,7 @@ func newPortableSet(products dotProducts) *Set {
 		selectClusters: selectClustersPortable, listGroups: listGroupsPortable, screenSketches: screenSketchesPortable,
 		prefetchList: func(*byte, int, *uint32, int) {}, widen: widenPortable, quantize: quantizePortable, subtractCenter: subtractCenterPortable, dotExact: dotExactPortable,
 		multiplyCodes: multiplyCodesPortable, scanEntries: scanEntriesPortable,
-		measureDistances: measureDistancesPortable, intersectClauses: intersectClausesPortable,
+		measureDistances: measureDistancesPortable, intersectClauses: intersectClausesPortable, listSetBits: listSetBitsPortable,
 	}
 }
 

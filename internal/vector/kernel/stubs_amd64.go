@@ -120,6 +120,9 @@ func measureDistancesAVX2(rows **uint64, count int, planes *uint64, wordCount in
 func intersectClausesAVX2(result *uint64, wordCount int, terms *byte, termCount int)
 
 //go:noescape
+func listSetBitsAVX512(chunk *uint64, firstIndex uint32, indexes *uint32) int
+
+//go:noescape
 func transformAVX2(values *float32, weights *float32, length int)
 
 func runPeakVNNI(iterationCount int)

@@ -8,10 +8,11 @@ import (
 
 // These repeat bitmaps.go of package kernel.
 const (
-	bitmapStepWords = 16
-	termBytes       = 32
-	termEndOffset   = 24
-	continueClause  = 1
+	bitmapStepWords  = 16
+	listedChunkWords = 256
+	termBytes        = 32
+	termEndOffset    = 24
+	continueClause   = 1
 )
 
 const bitmapLookaheadBytes = 768
@@ -64,5 +65,58 @@ func generateIntersectClauses() {
 	CMPQ(index, wordCount)
 	JL(LabelRef("step"))
 	VZEROUPPER()
+	RET()
+}
+
+// generateListSetBits emits a kernel that takes the highest bit of each 32-bit lane of a cache line, until none is left.
+// It tests that after every second bit, which a sparse line rarely exceeds.
+func generateListSetBits() {
+	declareFunction("listSetBitsAVX512", "func(chunk *uint64, firstIndex uint32, indexes *uint32) int")
+	chunk, indexes := loadParameter("chunk"), loadParameter("indexes")
+	highestIndexes, lineBits, highestBit, scratch := ZMM(), ZMM(), ZMM(), GP64()
+	Comment("highestIndexes has the index of the highest bit of each lane.")
+	MOVQ(U64(0x0807060504030201), scratch)
+	VMOVQ(scratch, highestIndexes.AsX())
+	MOVQ(U64(0x100f0e0d0c0b0a09), scratch)
+	VPINSRQ(U8(1), scratch, highestIndexes.AsX(), highestIndexes.AsX())
+	VPMOVZXBD(highestIndexes.AsX(), highestIndexes)
+	VPSLLD(U8(5), highestIndexes, highestIndexes)
+	Load(Param("firstIndex"), scratch.As32())
+	DECL(scratch.As32())
+	VPBROADCASTD(scratch.As32(), lineBits)
+	VPADDD(lineBits, highestIndexes, highestIndexes)
+	MOVL(U32(8*cacheLineBytes), scratch.As32())
+	VPBROADCASTD(scratch.As32(), lineBits)
+	MOVL(U32(1<<31), scratch.As32())
+	VPBROADCASTD(scratch.As32(), highestBit)
+	offset, count, lanes, zeroCounts, found, isSet := GP64(), GP64(), ZMM(), ZMM(), ZMM(), K()
+	XORQ(offset, offset)
+	XORQ(count, count)
+
+	Label("line")
+	VMOVDQU32(Mem{Base: chunk, Index: offset, Scale: 1}, lanes)
+	VPTESTMD(lanes, lanes, isSet)
+
+	Label("bits")
+	for range 2 {
+		VPLZCNTD(lanes, zeroCounts)
+		VPSUBD(zeroCounts, highestIndexes, found)
+		VPCOMPRESSD(found, isSet, found)
+		VMOVDQU32(found, Mem{Base: indexes, Index: count, Scale: 4})
+		KMOVW(isSet, scratch.As32())
+		POPCNTL(scratch.As32(), scratch.As32())
+		ADDQ(scratch, count)
+		VPSRLVD(zeroCounts, highestBit, found)
+		VPXORD(found, lanes, lanes)
+		VPTESTMD(lanes, lanes, isSet)
+	}
+	KORTESTW(isSet, isSet)
+	JNE(LabelRef("bits"))
+	VPADDD(lineBits, highestIndexes, highestIndexes)
+	ADDQ(U32(cacheLineBytes), offset)
+	CMPQ(offset, U32(8*listedChunkWords))
+	JL(LabelRef("line"))
+	VZEROUPPER()
+	Store(count, ReturnIndex(0))
 	RET()
 }

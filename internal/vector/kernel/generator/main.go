@@ -48,6 +48,7 @@ func main() {
 	generateScanEntries("scanEntriesAVX2", YMM, func(operands ...Op) { VPAND(operands[0], operands[1], operands[2]) })
 	generateMeasureDistances()
 	generateIntersectClauses()
+	generateListSetBits()
 	generateTransform()
 	generatePeak()
 	Generate()
