@@ -92,7 +92,7 @@ func (c *compiler) compileGroup(
 	if source.Operator != 0 || source.Type != 0 || len(source.Values) > 0 || source.FromWalk != nil {
 		return Expression{}, apierror.NewInvalidField("", source, "%s excludes operator, type, values and from_walk", name)
 	}
-	group := Expression{Kind: kind}
+	group := Expression{Kind: kind, Operands: make([]Expression, 0, min(len(operands), limits.MaxComparisons))}
 	for index, operand := range operands {
 		compiled, err := c.compileNode(operand, depth+1)
 		if err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
-	"regexp"
 	"strings"
 	"time"
 )
@@ -14,26 +13,6 @@ const (
 	keyNegative = iota
 	keyZero
 	keyPositive
-)
-
-// timePattern matches a date, which a time and then an offset may follow, as RFC 3339 and PostgreSQL write them.
-var timePattern = regexp.MustCompile(`^(\d{4,7})-(\d\d)-(\d\d)` +
-	`(?:[Tt ](\d\d):(\d\d)(?::(\d\d)(?:\.(\d+))?)?(?:[Zz]|([-+])(\d\d)(?::?(\d\d)(?::(\d\d))?)?)?)?( BC)?$`)
-
-// The groups of timePattern.
-const (
-	yearGroup = iota + 1
-	monthGroup
-	dayGroup
-	hourGroup
-	minuteGroup
-	secondGroup
-	fractionGroup
-	offsetSignGroup
-	offsetHourGroup
-	offsetMinuteGroup
-	offsetSecondGroup
-	eraGroup
 )
 
 // AppendNumberKey appends bytes that compare as the number in text does, exactly and at any precision. It appends
@@ -129,14 +108,11 @@ type parsedTime struct {
 }
 
 func parseTime(text []byte) (parsed parsedTime, isTime bool) {
-	// Most texts fail this test, which is far quicker than the pattern.
-	if len(text) < len(time.DateOnly) || !isDigit(text[0]) {
+	scanner := timeScanner{rest: text}
+	if !scanner.scanTime() {
 		return parsed, false
 	}
-	groups := timePattern.FindSubmatch(text)
-	if groups == nil {
-		return parsed, false
-	}
+	groups := &scanner.groups
 	const fractionDigitCount = 9
 	if fraction := groups[fractionGroup]; len(fraction) > fractionDigitCount {
 		groups[fractionGroup], parsed.furtherDigits = fraction[:fractionDigitCount], fraction[fractionDigitCount:]

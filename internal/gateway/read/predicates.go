@@ -2,6 +2,7 @@ package read
 
 import (
 	"cmp"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -106,17 +107,30 @@ func (r *Read) appendPredicate(search []byte) []byte {
 	if r.documentQuery.Predicate == nil {
 		return search
 	}
-	// The request stays unchanged, because a later attempt can have another walk.
-	resolved := proto.CloneOf(r.documentQuery.Predicate)
-	predicate.VisitComparisons(resolved, func(comparison *genpinv1.Predicate) {
-		if comparison.FromWalk == nil {
-			return
+	return wire.AppendMessage(search, storewire.SearchPredicate, r.resolvePredicate(r.documentQuery.Predicate))
+}
+
+// resolvePredicate returns source with the values of the walk. It leaves source unchanged, because a later attempt can
+// have another walk, and shares the parts that need no values.
+func (r *Read) resolvePredicate(source *genpinv1.Predicate) *genpinv1.Predicate {
+	if source.FromWalk != nil {
+		resolved := proto.CloneOf(source)
+		for value := range r.getWalker(r.getCollectingPart()).GetCollected(r.findCollector(source.FromWalk)).All() {
+			resolved.Values = append(resolved.Values, string(value))
 		}
-		for value := range r.getWalker(r.getCollectingPart()).GetCollected(r.findCollector(comparison.FromWalk)).All() {
-			comparison.Values = append(comparison.Values, string(value))
+		return resolved
+	}
+	if source.Property != "" || source.Label != "" {
+		return source
+	}
+	resolveOperands := func(operands []*genpinv1.Predicate) []*genpinv1.Predicate {
+		operands = slices.Clone(operands)
+		for index, operand := range operands {
+			operands[index] = r.resolvePredicate(operand)
 		}
-	})
-	return wire.AppendMessage(search, storewire.SearchPredicate, resolved)
+		return operands
+	}
+	return &genpinv1.Predicate{AllOf: resolveOperands(source.AllOf), AnyOf: resolveOperands(source.AnyOf), NoneOf: resolveOperands(source.NoneOf)}
 }
 
 func (r *request) hasPredicates() bool {
