@@ -5,6 +5,7 @@ import (
 	"context"
 	"net"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -138,6 +139,9 @@ func (c *fakeCluster) applyRequest(request *genpinv1.AppendRequest) error {
 	for _, transaction := range request.Transactions {
 		if ids = append(ids, transaction.Events[0].GetDeleteNode().Id); ids[len(ids)-1] == "invalid" {
 			return apierror.NewInvalidField("id", "invalid", "refused")
+		}
+		if reason, isRefused := strings.CutPrefix(ids[len(ids)-1], "refused "); isRefused {
+			return apierror.New(apierror.Reason(reason), "refused")
 		}
 	}
 	appliedCount := len(c.nodeIDs) + 1 - int(request.FirstSequence)
@@ -299,6 +303,29 @@ func TestProducerSavesEverythingBeforeAnInvalidTransaction(t *testing.T) {
 	require.NotErrorIs(t, outcomes[3], ErrProducerFailed)
 	for _, outcome := range outcomes[4:] {
 		require.ErrorIs(t, outcome, ErrProducerFailed)
+	}
+}
+
+// K1419
+func TestProducerSavesEverythingBeforeAnyRefusedTransaction(t *testing.T) {
+	for _, reason := range []apierror.Reason{apierror.PermissionDenied, apierror.CapabilityMissing, apierror.UpgradeIncomplete} {
+		cluster := &fakeCluster{}
+		producer, err := newTestClient(t, cluster).OpenProducer(t.Context(), "stream")
+		require.NoError(t, err)
+		var expectedIDs []string
+		var lastOutcome error
+		// The producer combines the transactions that it gets between two requests.
+		for index := range 200 {
+			expectedIDs = append(expectedIDs, strconv.Itoa(index))
+			require.NoError(t, producer.Submit(t.Context(), newDeleteEvents(expectedIDs[index]), nil, nil))
+		}
+		record := func(_ *genpinv1.AppendResponse, err error) { lastOutcome = err }
+		require.NoError(t, producer.Submit(t.Context(), newDeleteEvents("refused "+string(reason)), nil, record))
+		require.Equal(t, reason, apierror.GetReason(producer.Flush(t.Context())))
+		producer.Close()
+		require.Equal(t, expectedIDs, cluster.nodeIDs)
+		require.Equal(t, reason, apierror.GetReason(lastOutcome))
+		require.NotErrorIs(t, lastOutcome, ErrProducerFailed)
 	}
 }
 

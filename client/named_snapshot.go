@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -15,21 +17,45 @@ import (
 // it with the result's LeaseToken. Repeating the call with that token sets the snapshot's remaining time to ttl.
 func (c *Client) CreateSnapshot(ctx context.Context, name, leaseToken string, ttl time.Duration) (*genpinv1.NamedSnapshot, error) {
 	if leaseToken == "" {
-		// Any read gives a lease.
-		request := &genpinv1.GetContextRequest{Features: &genpinv1.FeatureQuery{EntityId: "genpin.snapshot"}}
-		if c.options.MaxStaleness != 0 {
-			request.MaxStaleness = durationpb.New(0) // It asks for the newest generation.
-		}
-		response, err := c.GetContext(ctx, request)
-		if err != nil {
+		var err error
+		if leaseToken, err = c.leaseNewestGeneration(ctx); err != nil {
 			return nil, err
 		}
-		leaseToken = response.LeaseToken
 	}
 	return fence.ChangeSnapshots(ctx, c.ListSnapshots, func(condition *genpinv1.ChangeCondition) (*genpinv1.NamedSnapshot, error) {
 		request := &genpinv1.CreateSnapshotRequest{Name: name, LeaseToken: leaseToken, Ttl: durationpb.New(ttl), Condition: condition}
 		return callAdmin(ctx, c, genpinv1.AdminServiceClient.CreateSnapshot, request)
 	})
+}
+
+// leaseNewestGeneration fails with SOURCE_LAGGING only if every read of that generation would. Any read gives a lease,
+// and the lease fails the later reads of the lagging streams' data.
+func (c *Client) leaseNewestGeneration(ctx context.Context) (leaseToken string, err error) {
+	const id = "genpin.snapshot"
+	tryRead := func(request *genpinv1.GetContextRequest) (isFinal bool) {
+		if c.options.MaxStaleness != 0 {
+			request.MaxStaleness = durationpb.New(0) // It asks for the newest generation.
+		}
+		var response *genpinv1.GetContextResponse
+		response, err = c.GetContext(ctx, request)
+		leaseToken = response.GetLeaseToken()
+		return apierror.GetReason(err) != apierror.SourceLagging
+	}
+	if slices.ContainsFunc([]*genpinv1.GetContextRequest{
+		{Features: &genpinv1.FeatureQuery{EntityId: id}},
+		{Walk: &genpinv1.WalkQuery{StartNodeId: id}},
+		{Documents: &genpinv1.DocumentQuery{Ids: []string{id}}},
+	}, tryRead) {
+		return leaseToken, err
+	}
+	schema, schemaErr := c.GetSchema(ctx)
+	for _, group := range schema.GetFeatureGroups() {
+		query := &genpinv1.FeatureQuery{EntityId: id, Groups: []string{group.Name}}
+		if group.EndGeneration == 0 && tryRead(&genpinv1.GetContextRequest{Features: query}) {
+			break
+		}
+	}
+	return leaseToken, cmp.Or(schemaErr, err)
 }
 
 // ListSnapshots returns the named snapshots, including those that have failed and not yet expired.

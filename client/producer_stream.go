@@ -110,12 +110,12 @@ func (p *Producer) run(ctx context.Context) {
 			_ = wait.Sleep(ctx, diskFull.getNextDelay(time.Now()))
 		case isRetryable(err) || errors.Is(err, context.DeadlineExceeded):
 			_ = wait.Sleep(ctx, retryDelay)
-		case apierror.FromError(err).Code != codes.InvalidArgument:
+		case !mayConcernOneEvent(err):
 			p.fail(err)
 			return
 		case p.splitOldestRequest():
 		case p.hasUnansweredAttempt():
-			// That attempt would be applied if it arrived after a schema extension.
+			// That attempt would be applied if it arrived after a schema extension or an upgrade.
 			if err := p.renewEpoch(ctx); err != nil {
 				p.fail(err)
 				return
@@ -125,6 +125,13 @@ func (p *Producer) run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// mayConcernOneEvent reports whether a request that failed with err may be accepted without one of its transactions.
+func mayConcernOneEvent(err error) bool {
+	failure := apierror.FromError(err)
+	return failure.Code == codes.InvalidArgument ||
+		slices.Contains([]apierror.Reason{apierror.PermissionDenied, apierror.CapabilityMissing, apierror.UpgradeIncomplete}, failure.Reason)
 }
 
 // recordEndOfCall marks the requests that a call has sent and not answered. A permanent refusal answers them all,

@@ -29,8 +29,9 @@ const (
 	// shardsPerStore shards of each store are read at a time. A host spends at most half a core on each.
 	shardsPerStore = 4
 	// An export's own snapshot is short and is renewed, so that one which dies retains little.
-	ownSnapshotTTL  = time.Minute
-	renewalInterval = ownSnapshotTTL / 6
+	maxOwnSnapshotTTL = time.Minute
+	minOwnSnapshotTTL = time.Second
+	renewalsPerTTL    = 6
 )
 
 // Options describes one export.
@@ -96,18 +97,25 @@ func Run(ctx context.Context, options Options) (Manifest, error) {
 // holdNewestGeneration sets Snapshot to one that lasts until release is called.
 func (e *exporter) holdNewestGeneration(ctx context.Context) (release func(), err error) {
 	name := "export-" + strings.ToLower(rand.Text()[:12])
+	ttl := maxOwnSnapshotTTL
 	createSnapshot := func(leaseToken string) (*genpinv1.NamedSnapshot, error) {
 		callContext, cancel := context.WithTimeout(ctx, e.CallTimeout)
 		defer cancel()
-		return e.Client.CreateSnapshot(callContext, name, leaseToken, ownSnapshotTTL)
+		return e.Client.CreateSnapshot(callContext, name, leaseToken, ttl)
 	}
-	if e.Snapshot, err = createSnapshot(""); err != nil {
+	e.Snapshot, err = createSnapshot("")
+	// A short erasure_deadline limits the ttl.
+	for err != nil && apierror.FromError(err).Metadata[apierror.KeyField] == "ttl" && ttl > minOwnSnapshotTTL {
+		ttl /= 2
+		e.Snapshot, err = createSnapshot("")
+	}
+	if err != nil {
 		return nil, fmt.Errorf("pin the newest generation: %w", err)
 	}
 	renewalContext, stopRenewals := context.WithCancel(ctx)
 	var renewer sync.WaitGroup
 	renewer.Go(func() {
-		for wait.Sleep(renewalContext, renewalInterval) == nil {
+		for wait.Sleep(renewalContext, ttl/renewalsPerTTL) == nil {
 			// If renewals keep failing, the next shard gets LEASE_EXPIRED.
 			_, _ = createSnapshot(e.Snapshot.LeaseToken)
 		}

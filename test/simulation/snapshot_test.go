@@ -16,6 +16,7 @@ import (
 	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/tablefile"
+	"github.com/bilmora/genpin/test/audit"
 	"github.com/bilmora/genpin/test/simulation"
 )
 
@@ -180,5 +181,23 @@ func TestExportHasExactlyTheSnapshot(t *testing.T) {
 		list, err := e.Client.ListSnapshots(e.T.Context())
 		require.NoError(e.T, err)
 		require.Len(e.T, list.Snapshots, 1, "an export deletes its own snapshot")
+	})
+}
+
+// K1431
+func TestExportWorksUnderTheShortestErasureDeadline(t *testing.T) {
+	t.Parallel()
+	configure := func(config *cluster.Config) {
+		audit.SetLeaseTTL(config, 3*time.Second)
+		config.ErasureDeadline = 8 * config.GetRetentionWindow()
+	}
+	simulation.Run(t, simulation.Options{Configure: configure}, func(c *simulation.Cluster) {
+		require.Less(c.T, c.Config.ErasureDeadline, 4*time.Minute)
+		e := entityTest{c}
+		e.appendEvents(`{"put_node": {"id": "ann", "type": "entity"}}`)
+		directory := filepath.Join(c.Platform.Directory, "export")
+		_, err := c.RunCommand("export "+directory, "")
+		require.NoError(c.T, err)
+		require.Len(c.T, e.readTable(filepath.Join(directory, "nodes")), 1)
 	})
 }

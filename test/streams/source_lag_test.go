@@ -229,3 +229,17 @@ func TestFirstWriteOfALaggingStreamIsNeverReadable(t *testing.T) {
 		})
 	}
 }
+
+// K1416
+func TestSnapshotBesideALaggingStreamPermitsTheOtherData(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, cluster.Shape{})
+	// The stream reports no marker, so it lags.
+	c.startCRM(client.DeclareWriteSet(&genpinv1.WriteSet{FeatureGroups: []string{"contract"}, Nodes: true, Documents: true}))
+	_ = c.waitForSourceLagging(newGroupRead("contract"))
+	snapshot, err := c.client.CreateSnapshot(c.ctx, "campaign", "", time.Minute)
+	require.NoError(t, err)
+	leased := &genpinv1.GetContextResponse{LeaseToken: snapshot.LeaseToken}
+	c.waitForAnswer(withLease(newGroupRead("usage"), leased))
+	c.requireNoAnswer(withLease(newGroupRead("contract"), leased))
+}
