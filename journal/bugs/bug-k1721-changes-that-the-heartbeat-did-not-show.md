@@ -9,7 +9,7 @@ A tester (a model) found K1721 with the real connector. K1090 and K1350 came fro
 | K1090 | `pg_replication_slot_advance` while the connector is stopped | The slot's `confirmed_flush_lsn`. The connector confirms only commits that it has written, so a position between the two commits around a restart is another's |
 | K1780 | A new column gets a mapped column's name, as in add, fill, drop and rename | 24 bits of a hash of each column's name |
 | K1781 | A mapped table leaves the publication, gets a row filter, or is a partition that is published under its root | The id of the table's row in the publication |
-| K1782 | A table is created, filled and attached while the connector is stopped | Whether one transaction wrote its system columns and its row of `pg_inherits` |
+| K1782 | A table is created, filled and attached between two heartbeats | Whether one transaction wrote its system columns and its row of `pg_inherits`. If so, that transaction's END must not name it |
 
 ## Options for the slot
 
@@ -19,14 +19,15 @@ A tester (a model) found K1721 with the real connector. K1090 and K1350 came fro
 
 ## What leaves no trace
 
+K1783 is what remains with the documented settings: the third to fifth of these. `TestChangeOfWhatNoHeartbeatHasListedStopsCapture` is expected to fail.
+
 - **A clock that is ahead (K1350).** Let the database's clock be ahead by L, and the connector be behind by D ≥ L. A commit at time T then has the time T + L, and reaches Kafka at T + D.
   So does a commit at T + L by a right clock, with a delay of D − L. The records are the same, and only in the second case is the staleness right. Capture subtracts the largest lead that it has seen, so the error is at most
   the smaller of L and the connector's lowest delay. The slot's position is the one signal that returns from Kafka to the database, but only each `offset.flush.interval.ms`, 60 s by default. The fault model requires synchronized clocks.
 - **A start without offsets and without a snapshot,** whose first transaction changes only unmapped tables. Its BEGIN and END have no previous commit, so they equal those of a restart. The documented `snapshot.mode` excludes it.
 - **An advanced slot,** if the first transaction has no mapped change, and a commit without an END may precede it. The slot may then be at that commit.
 - **What is made and changed between two heartbeats,** or before the first one after a snapshot: a label or column that is added, used and renamed has no earlier state in any record.
-- **A partition that is created, filled and attached in one transaction** has the same catalog rows as an empty one. Partition managers attach empty ones so, and a stop would hit them each time.
-  If the publication has all tables, the END names that table. Capture does not use this.
+- **A partition that is created, filled and attached in one transaction,** and that the publication or the connector leaves out, has the same catalog rows as an empty one. Partition managers attach empty ones so, and a stop would hit them each time.
 - **Without the heartbeat, or with `independent_records`,** Kafka has no record of any DDL.
 
 ## Cost

@@ -304,6 +304,9 @@ var differentialSteps = []differentialStep{
 	{"advanced slot", "slot was advanced", (*differential).advanceSlot},
 	newStatementStep("replaced column", "the name of its mapped column", `ALTER TABLE tariffs ADD new_price int;
 		UPDATE tariffs SET new_price = price + 1; ALTER TABLE tariffs DROP price; ALTER TABLE tariffs RENAME new_price TO price`),
+	newStatementStep("filled partition", "before it became a partition", `CREATE TABLE contracts_$n (LIKE contracts INCLUDING ALL);
+		INSERT INTO contracts_$n (id) VALUES ($n); ALTER TABLE contracts ATTACH PARTITION contracts_$n FOR VALUES FROM ($n) TO ($n + 1);
+		DELETE FROM contracts WHERE id = $n`),
 	{"restart of the task", "", func(d *differential) { d.servers.restartTask() }},
 	{"kill of the connector", "", func(d *differential) {
 		d.servers.connector.stop(syscall.SIGKILL)

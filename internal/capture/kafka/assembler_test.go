@@ -69,7 +69,7 @@ func TestRowMustKeepTheColumnsOfEarlierRows(t *testing.T) {
 
 func TestUnmappedTableNeedsACatalog(t *testing.T) {
 	log := newTransactionLog(0)
-	log[1].unmappedTable = "public.devices_1"
+	log[1].unmappedTables = []string{"public.devices_1"}
 	require.Contains(t, runSequencer(afterTransaction5, nil, log, nil), "public.devices_1, which may be a partition")
 }
 

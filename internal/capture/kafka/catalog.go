@@ -36,8 +36,8 @@ type sourceCatalog struct {
 
 // relation is a row of pg_class.
 type relation struct {
-	id, parentID   uint64
-	kind, identity string
+	id, parentID         uint64
+	name, kind, identity string
 	// hasOtherPrimaryKey is "t" if it has a primary key whose index was not made its replica identity.
 	hasOtherPrimaryKey string
 	// fileID changes when the rows are rewritten, and columnVersion when a column is altered.
@@ -67,7 +67,14 @@ type catalogState struct {
 	MaxID        uint64                `json:"max_id"`
 	ShapeByTopic map[string]tableShape `json:"tables"`
 	Slot         slotState             `json:"slot,omitzero"`
+	// NewPartitions has a hash of the name of each mapped partition that the last catalog was the first to have, and
+	// EarlierPartitions that of the catalog before. A transaction that they verify may have created those.
+	NewPartitions     []string `json:"new_partitions,omitempty"`
+	EarlierPartitions []string `json:"earlier_partitions,omitempty"`
 }
+
+// maxNewPartitionCount bounds catalogState.NewPartitions, which is part of the checkpoint.
+const maxNewPartitionCount = 1024
 
 // tableShape has sums over a table and its descendants.
 type tableShape struct {
@@ -155,8 +162,9 @@ func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 			r.publicationEntry, r.wasAttached, r.columns = details[0], details[1] == "t", details[2:]
 		}
 		catalog.maxID = max(catalog.maxID, r.id, r.fileID)
+		r.name = fields[fieldCount-1]
 		relationByID[r.id] = r
-		relationByName[fields[fieldCount-1]] = r
+		relationByName[r.name] = r
 		childrenByID[r.parentID] = append(childrenByID[r.parentID], r)
 	}
 	for tableIndex, table := range c.file.Tables {
@@ -209,7 +217,7 @@ func (s *transactionSequencer) isVerified(end *change) bool {
 	if state := &s.positions.Catalog; state.Position != 0 {
 		return state.VerifiedCommit >= s.positions.Applied
 	}
-	return end.unmappedTable == "" && !slices.ContainsFunc(s.messages.partitions, (*partition).isHeadUnknown)
+	return len(end.unmappedTables) == 0 && !slices.ContainsFunc(s.messages.partitions, (*partition).isHeadUnknown)
 }
 
 func (s *transactionSequencer) addCatalog(heartbeat *change) error {
@@ -217,6 +225,7 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 	next := catalogState{
 		Position: heartbeat.logPosition, PreviousCommit: heartbeat.previousCommit, VerifiedCommit: previous.PreviousCommit,
 		MaxID: max(previous.MaxID, catalog.maxID), ShapeByTopic: map[string]tableShape{}, Slot: previous.Slot,
+		EarlierPartitions: previous.NewPartitions,
 	}
 	if err := next.Slot.addPosition(catalog.slotPosition, s.positions.Applied); err != nil {
 		return err
@@ -224,7 +233,12 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 	for index, t := range s.tables {
 		members := catalog.members[index]
 		saved, isSaved := previous.ShapeByTopic[t.name]
-		// A table that has become a partition since, in the transaction that created it, is taken to have been empty.
+		// For a table that has become a partition in the transaction that created it, only that END can show rows.
+		for _, member := range members {
+			if isSaved && member.id > previous.MaxID && len(next.NewPartitions) < maxNewPartitionCount {
+				next.NewPartitions = append(next.NewPartitions, hashName(member.name))
+			}
+		}
 		older := computeShape(members, previous.MaxID)
 		hasAttachedTable := slices.ContainsFunc(members, func(r relation) bool { return r.id > previous.MaxID && r.wasAttached })
 		var cause string
@@ -268,6 +282,19 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 		next.ShapeByTopic[t.name] = shape
 	}
 	s.positions.Catalog = next
+	return nil
+}
+
+// checkNewPartitions fails if the transaction of end has written a table under its own name that is now a mapped partition.
+func (c *catalogState) checkNewPartitions(end *change) error {
+	if len(c.NewPartitions)+len(c.EarlierPartitions) == 0 {
+		return nil
+	}
+	for _, name := range end.unmappedTables {
+		if hash := hashName(name); slices.Contains(c.NewPartitions, hash) || slices.Contains(c.EarlierPartitions, hash) {
+			return fmt.Errorf("table %s got rows before it became a partition of a mapped table, whose topic lacks them%s", name, snapshotRemedy)
+		}
+	}
 	return nil
 }
 

@@ -39,8 +39,8 @@ type enumShape struct {
 	Digest     uint64 `json:"digest"`
 }
 
-// hashColumnName gives what the heartbeat does, which has no room for the names of all columns.
-func hashColumnName(name string) string {
+// hashName gives what the heartbeat does, which has no room for the names of all columns.
+func hashName(name string) string {
 	sum := sha256.Sum256([]byte(name))
 	return base64.StdEncoding.EncodeToString(sum[:])[:nameHashLength]
 }
@@ -49,7 +49,7 @@ func hashColumnName(name string) string {
 func selectColumns(columns []string, named mapping.NamedColumns, enumIDByType map[uint64]uint64) (used []usedColumn) {
 	var namedHashes []string
 	for _, name := range named.All {
-		namedHashes = append(namedHashes, hashColumnName(name))
+		namedHashes = append(namedHashes, hashName(name))
 	}
 	for index, column := range columns {
 		nameHash, typeText, _ := strings.Cut(column, ":")

@@ -20,7 +20,7 @@ func formatColumnDetails(columns, labels string) string {
 	details := []string{"7", "f"}
 	for column := range strings.FieldsSeq(columns) {
 		name, _, _ := strings.Cut(column, ":")
-		details = append(details, hashColumnName(name)+column[len(name):])
+		details = append(details, hashName(name)+column[len(name):])
 	}
 	var rows []string
 	for index, text := range strings.Fields(labels) {

@@ -118,6 +118,19 @@ func TestTableWhoseRowsTheTopicMayLackStopsCapture(t *testing.T) {
 	}
 }
 
+// K1782
+func TestTransactionThatFillsAndAttachesAPartitionStopsCapture(t *testing.T) {
+	const partitioned = "10 0 p d t 0 5 0 0 1 public.d"
+	f := newCatalogFixture(t)
+	require.NoError(t, f.addHeartbeat(90, true, partitioned))
+	for heartbeatCount := 1; heartbeatCount <= 3; heartbeatCount++ {
+		require.NoError(t, f.addHeartbeat(90, true, partitioned+",12 10 r d t 12 6 0 0 1 public.d2"))
+		require.NoError(t, f.positions.Catalog.checkNewPartitions(&change{unmappedTables: []string{"public.other"}}))
+		err := f.positions.Catalog.checkNewPartitions(&change{unmappedTables: []string{"public.d2", "public.other"}})
+		require.Equal(t, heartbeatCount <= 2, err != nil, heartbeatCount)
+	}
+}
+
 func TestCommitIsVerifiedByTheSecondHeartbeatAfterIt(t *testing.T) {
 	f := newCatalogFixture(t)
 	for index, previousCommit := range []int{80, 90, 110, 120} {

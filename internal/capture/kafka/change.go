@@ -74,8 +74,8 @@ type change struct {
 	valueDigest [2]uint64
 	// changeCounts has, in an END, the number of changes to each table of the mapping.
 	changeCounts []int64
-	// unmappedTable is, in an END, a changed table that the mapping lacks, or is empty.
-	unmappedTable string
+	// unmappedTables has, in an END, the changed tables that the mapping lacks.
+	unmappedTables []string
 	// columns has those of the new row if the table's mapping selects all, and is nil otherwise.
 	columns []string
 	// catalog is that of a heartbeat, or nil.

@@ -117,7 +117,7 @@ func (c *converter) convertBoundary(ctx context.Context, source *kgo.Record, con
 		if index := findTable(c.file.Tables, collection.Name); index >= 0 {
 			converted.changeCounts[index] = collection.ChangeCount
 		} else if !strings.Contains(collection.Name, messageCollection) {
-			converted.unmappedTable = collection.Name
+			converted.unmappedTables = append(converted.unmappedTables, collection.Name)
 		}
 	}
 	return nil

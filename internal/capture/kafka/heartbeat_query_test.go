@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -21,19 +22,19 @@ func readHeartbeatQuery(t *testing.T) string {
 	return "SELECT (" + query
 }
 
-// K1721, K1780, K1781, K1782
-func TestDocumentedHeartbeatShowsTheDDLThatChangesItems(t *testing.T) {
-	const (
-		reset = `DROP PUBLICATION IF EXISTS dbz_publication; DROP SCHEMA public CASCADE; CREATE SCHEMA public;
-			CREATE TYPE state AS ENUM ('a', 'b'); CREATE TYPE color AS ENUM ('red'); CREATE DOMAIN checked AS state;`
-		table       = "CREATE TABLE d (id int PRIMARY KEY, state state, color color);"
-		partitioned = "CREATE TABLE d (id int PRIMARY KEY, state state) PARTITION BY LIST (id);"
-		publishAll  = "CREATE PUBLICATION dbz_publication FOR ALL TABLES WITH (publish_via_partition_root);"
-		publishOne  = "CREATE PUBLICATION dbz_publication FOR TABLE d;"
-		rename      = "ALTER TYPE state RENAME VALUE 'a' TO 'c'"
-	)
-	database := postgrestest.Start(t)
-	connection, err := pgx.Connect(t.Context(), database.URL)
+const (
+	resetStatements = `DROP PUBLICATION IF EXISTS dbz_publication; DROP SCHEMA public CASCADE; CREATE SCHEMA public;
+		CREATE TYPE state AS ENUM ('a', 'b'); CREATE TYPE color AS ENUM ('red'); CREATE DOMAIN checked AS state;`
+	createTable       = "CREATE TABLE d (id int PRIMARY KEY, state state, color color);"
+	createPartitioned = "CREATE TABLE d (id int PRIMARY KEY, state state) PARTITION BY LIST (id);"
+	publishAll        = "CREATE PUBLICATION dbz_publication FOR ALL TABLES WITH (publish_via_partition_root);"
+	publishOne        = "CREATE PUBLICATION dbz_publication FOR TABLE d WITH (publish_via_partition_root);"
+)
+
+// startHeartbeats returns a function that runs setup, a heartbeat, each line of statements as a transaction, and another
+// heartbeat. It returns the cause with which that stops capture. The heartbeats have a role without privileges.
+func startHeartbeats(t *testing.T) (runChange func(setup, statements string) error) {
+	connection, err := pgx.Connect(t.Context(), postgrestest.Start(t).URL)
 	require.NoError(t, err)
 	execute := func(statements string) {
 		_, err := connection.Exec(t.Context(), statements)
@@ -41,24 +42,7 @@ func TestDocumentedHeartbeatShowsTheDDLThatChangesItems(t *testing.T) {
 	}
 	execute("CREATE ROLE connector")
 	query := readHeartbeatQuery(t)
-	// A line break in a change ends a transaction.
-	for _, test := range []struct{ setup, change, expected string }{
-		{table + publishAll, rename, "enum was renamed"},
-		{"CREATE TABLE d (id int, state checked[]);" + publishAll, rename, "enum was renamed"},
-		{table + publishAll, "ALTER TYPE state ADD VALUE 'c' BEFORE 'b'; ALTER TYPE color RENAME VALUE 'red' TO 'blue'", ""},
-		{table + publishAll, "ALTER TYPE state RENAME TO status; ALTER TABLE d DROP color, ADD color text", ""},
-		{table + publishAll, "ALTER TABLE d DROP state, ADD state text", "has given the name"},
-		{table + publishOne, "ALTER PUBLICATION dbz_publication SET TABLE d", ""},
-		{table + publishOne, "ALTER PUBLICATION dbz_publication DROP TABLE d", "is not in the publication"},
-		{table + publishOne, "ALTER PUBLICATION dbz_publication SET TABLE d WHERE (id > 0)", "is not in the publication"},
-		{table + publishOne, "ALTER PUBLICATION dbz_publication DROP TABLE d\nALTER PUBLICATION dbz_publication ADD TABLE d", "has left"},
-		{table + publishAll, "ALTER PUBLICATION dbz_publication SET (publish = 'insert, update, truncate')", "is not in the publication"},
-		{table + "CREATE PUBLICATION dbz_publication FOR TABLES IN SCHEMA public", "CREATE TABLE other ()", ""},
-		{table + publishAll, "CREATE TABLE p (LIKE d) PARTITION BY LIST (id); ALTER TABLE p ATTACH PARTITION d DEFAULT", "map that table"},
-		{partitioned + publishAll, "CREATE TABLE d1 PARTITION OF d DEFAULT\nALTER TABLE d1 RENAME TO d2; GRANT SELECT ON d2 TO connector", ""},
-		{partitioned + publishAll, "CREATE TABLE d1 (LIKE d); ALTER TABLE d ATTACH PARTITION d1 DEFAULT", ""},
-		{partitioned + publishAll, "CREATE TABLE d1 (LIKE d)\nINSERT INTO d1 VALUES (1)\nALTER TABLE d ATTACH PARTITION d1 DEFAULT", "may have rows"},
-	} {
+	return func(setup, statements string) error {
 		f := newCatalogFixture(t)
 		f.converter = newTestConverter(t, namedMapping)
 		addHeartbeat := func() error {
@@ -70,15 +54,62 @@ func TestDocumentedHeartbeatShowsTheDDLThatChangesItems(t *testing.T) {
 			require.NotNil(t, catalog, "%s", content)
 			return f.addCatalog(&change{catalog: catalog, logPosition: 1})
 		}
-		execute(reset + test.setup)
-		require.NoError(t, addHeartbeat(), test.setup)
-		for statements := range strings.Lines(test.change) {
-			execute(statements)
+		execute(resetStatements + setup)
+		require.NoError(t, addHeartbeat(), setup)
+		for line := range strings.Lines(statements) {
+			execute(line)
 		}
-		if err := addHeartbeat(); test.expected == "" {
+		return addHeartbeat()
+	}
+}
+
+// K1721, K1780, K1781, K1782
+func TestDocumentedHeartbeatShowsTheDDLThatChangesItems(t *testing.T) {
+	const rename = "ALTER TYPE state RENAME VALUE 'a' TO 'c'"
+	runChange := startHeartbeats(t)
+	for _, test := range []struct{ setup, change, expected string }{
+		{createTable + publishAll, rename, "enum was renamed"},
+		{"CREATE TABLE d (id int, state checked[]);" + publishAll, rename, "enum was renamed"},
+		{createTable + publishAll, "ALTER TYPE state ADD VALUE 'c' BEFORE 'b'; ALTER TYPE color RENAME VALUE 'red' TO 'blue'", ""},
+		{createTable + publishAll, "ALTER TYPE state RENAME TO status; ALTER TABLE d DROP color, ADD color text", ""},
+		{createTable + publishAll, "ALTER TABLE d DROP state, ADD state text", "has given the name"},
+		{createTable + publishOne, "ALTER PUBLICATION dbz_publication SET TABLE d", ""},
+		{createTable + publishOne, "ALTER PUBLICATION dbz_publication DROP TABLE d", "is not in the publication"},
+		{createTable + publishOne, "ALTER PUBLICATION dbz_publication SET TABLE d WHERE (id > 0)", "is not in the publication"},
+		{createTable + publishOne, "ALTER PUBLICATION dbz_publication DROP TABLE d\nALTER PUBLICATION dbz_publication ADD TABLE d", "has left"},
+		{createTable + publishAll, "ALTER PUBLICATION dbz_publication SET (publish = 'insert, update, truncate')", "is not in the publication"},
+		{createTable + "CREATE PUBLICATION dbz_publication FOR TABLES IN SCHEMA public", "CREATE TABLE other ()", ""},
+		{createTable + publishAll, "CREATE TABLE p (LIKE d) PARTITION BY LIST (id); ALTER TABLE p ATTACH PARTITION d DEFAULT", "map that table"},
+		{createPartitioned + publishAll, "CREATE TABLE d1 PARTITION OF d DEFAULT\nALTER TABLE d1 RENAME TO d2; GRANT SELECT ON d2 TO connector", ""},
+		{createPartitioned + publishAll, "CREATE TABLE d1 (LIKE d); ALTER TABLE d ATTACH PARTITION d1 DEFAULT", ""},
+		{createPartitioned + publishAll, "CREATE TABLE d1 (LIKE d)\nINSERT INTO d1 VALUES (1)\nALTER TABLE d ATTACH PARTITION d1 DEFAULT", "may have rows"},
+	} {
+		if err := runChange(test.setup, test.change); test.expected == "" {
 			require.NoError(t, err, test.change)
 		} else {
 			require.ErrorContains(t, err, test.expected, test.change)
 		}
+	}
+}
+
+// K1722. This test is expected to fail, and is skipped if it does.
+func TestEmptyPartitionThatIsAttachedOrDroppedStopsNothing(t *testing.T) {
+	runChange := startHeartbeats(t)
+	err := errors.Join(
+		runChange(createPartitioned+"CREATE TABLE d1 (LIKE d);"+publishAll, "ALTER TABLE d ATTACH PARTITION d1 DEFAULT"),
+		runChange(createPartitioned+"CREATE TABLE d1 PARTITION OF d DEFAULT;"+publishAll, "DROP TABLE d1"))
+	if err != nil {
+		require.ErrorContains(t, err, "gained or lost a partition")
+		t.Skipf("expected failure: %v", err)
+	}
+}
+
+// K1783. This test is expected to fail, and is skipped if it does.
+func TestChangeOfWhatNoHeartbeatHasListedStopsCapture(t *testing.T) {
+	runChange := startHeartbeats(t)
+	labelErr := runChange(createTable+publishAll, "ALTER TYPE state ADD VALUE 'c'\nINSERT INTO d VALUES (1, 'c')\nALTER TYPE state RENAME VALUE 'c' TO 'd'")
+	partitionErr := runChange(createPartitioned+publishOne, "CREATE TABLE d1 (LIKE d); INSERT INTO d1 VALUES (1); ALTER TABLE d ATTACH PARTITION d1 DEFAULT")
+	if labelErr == nil || partitionErr == nil {
+		t.Skipf("expected failure: the stop for the label is %v, and for the partition %v", labelErr, partitionErr)
 	}
 }

@@ -143,6 +143,9 @@ func (s *transactionSequencer) advance() step {
 	if !s.isVerified(end) {
 		return step{kind: waitStep}
 	}
+	if err := s.positions.Catalog.checkNewPartitions(end); err != nil {
+		return step{kind: stopStep, err: err}
+	}
 	s.releaseSnapshot()
 	s.openTransactions(end)
 	return s.advanceTransaction()
@@ -437,9 +440,9 @@ func (s *transactionSequencer) describeWait() string {
 	case s.clockLead > maxClockLead:
 		return fmt.Sprintf("the database's clock is at least %v ahead of capture's, so the lag is unknown; synchronize the "+
 			"clocks, and restart capture", s.clockLead.Round(time.Millisecond))
-	case end != nil && end.unmappedTable != "" && s.positions.Catalog.Position == 0:
+	case end != nil && len(end.unmappedTables) > 0 && s.positions.Catalog.Position == 0:
 		return fmt.Sprintf("transaction %s has changed table %s, which may be a partition or a replacement of a mapped "+
-			"table; %s", end.transactionID, end.unmappedTable, s.describeHeartbeatSetting())
+			"table; %s", end.transactionID, end.unmappedTables[0], s.describeHeartbeatSetting())
 	}
 	return fmt.Sprintf("waiting for a current transaction in topic %s; the connector must run, and the database's clock "+
 		"must not be behind; %s", s.log.topic.name, s.describeHeartbeatSetting())

@@ -2,7 +2,6 @@
 
 import json
 import os
-import subprocess
 import sys
 import traceback
 from pathlib import Path
@@ -48,13 +47,3 @@ def run_main(check):
         sys.exit(2)
     print(failure or "the promise holds")
     sys.exit(1 if failure else 0)
-
-
-def build_go_program(source_name, output_directory):
-    """Builds a source file of testdata, and returns the program's path."""
-    output_path = Path(output_directory, source_name).with_suffix("")
-    subprocess.run(
-        ["go", "build", "-p", "4", "-o", output_path, Path(__file__).resolve().parents[1] / "testdata" / source_name],
-        check=True,
-    )
-    return output_path
