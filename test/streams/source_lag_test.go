@@ -180,7 +180,8 @@ func TestStoppedShardIsNoSourceLag(t *testing.T) {
 	c := startCluster(t, cluster.Shape{ReplicaCount: 1})
 	producer := c.startCRM(client.MaxSourceLag(maxLag))
 	defer c.followIdleSource(producer)()
-	c.waitForAnswer(newGroupRead("contract"))
+	// A generation from before the stream's write answers too, but one between that and the first marker does lag.
+	c.waitUntil("the first marker is published", func() bool { return len(c.waitForAnswer(newGroupRead("contract")).Features) == 1 })
 	require.NoError(t, c.Kill(c.Config.ListReplicas(cluster.StoreDocument, 0)[0].Name))
 	c.waitUntil("the generation is older than the bound", func() bool {
 		response, err := c.client.GetContext(c.ctx, newGroupRead("contract"))
