@@ -96,16 +96,28 @@ func isPermanent(err error) bool {
 }
 
 // claimBackfills records the digest in the primary's first chunk, which is empty. If a load of other rows has the
-// backfills' name, it waits for that load's end.
+// backfills' name, it waits for that load's end. If that has ended them before the claim, it begins others.
 func (l *loader) claimBackfills(ctx context.Context) error {
+	var endedErr error
 	for ; ; l.backfills.states = nil {
 		if err := l.backfills.begin(ctx); err != nil {
 			return err
 		}
 		primary := l.backfills.states[0]
+		// Only the marker makes the new backfills keep the live writes that the ended ones had recorded.
+		if endedErr != nil && (primary.SourceMarker == 0 || primary.SourceMarker > l.backfills.startMarker) {
+			return endedErr
+		}
 		if len(primary.ResumePosition) == 0 {
 			var err error
-			if primary, err = l.stageChunk(ctx, newChunk(primary, nil, chunkPosition{digest: l.digest})); err != nil {
+			primary, err = l.stageChunk(ctx, newChunk(primary, nil, chunkPosition{digest: l.digest}))
+			if apierror.GetReason(err) == apierror.BackfillEnded {
+				endedErr = err
+				if _, err = l.backfills.end(ctx, true); err == nil || apierror.GetReason(err) == apierror.BackfillEnded {
+					continue
+				}
+			}
+			if err != nil {
 				return err
 			}
 		}

@@ -17,7 +17,8 @@ Chunks end at 4 MiB, and the position counts events. A failed check and a perman
 The command also waits for the publication, for at most `--timeout`.
 
 The first version had only the sizes. A tester (a model) then showed that two parts of equal size shared a backfill, and the one with a bad row cancelled it for both (K1725).
-That still fails the other load if the base names are equal too. Beginning again instead would drop the record of the live writes.
+With equal base names too, the other load now begins new backfills with the marker of its start, which K1630 added, and so keeps the live writes (`TestLoadOutlastsAnotherOfTheSameNameAndSize`).
+It cannot tell that from an operator's cancellation during its check, and goes on after one too. Below format version 5 it still fails.
 
 **Cost.** The store's one backfill is taken during the check too, and stays taken for an hour if the command is killed then and not repeated. A refused `--replace` of a group adds 25 bytes to the schema, and a sweep.
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -201,6 +203,32 @@ func TestLoadWithABadRowDoesNotCancelAnotherOfTheSameSize(t *testing.T) {
 			}
 		})
 		require.NoError(e.T, err)
+	})
+}
+
+// K1725: files with one name and size share their backfills until one load claims them.
+func TestLoadOutlastsAnotherOfTheSameNameAndSize(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		for index, otherRow := range []string{"9;file", "9,file"} {
+			id := fmt.Sprint(index + 1)
+			var paths []string
+			for _, rows := range []string{"0,file\n" + id + ",file", "0,file\n" + otherRow} {
+				paths = append(paths, filepath.Join(e.T.TempDir(), "part.csv"))
+				require.NoError(e.T, os.WriteFile(paths[len(paths)-1], []byte("id,text\n"+rows+"\n"), 0o600))
+			}
+			_, err := e.runObservedLoad(e.T.Context(), paths[0], twoStoreMapping, false, func(activity string) {
+				if activity == "checking" {
+					_, err := e.runObservedLoad(e.T.Context(), paths[1], twoStoreMapping, false, func(string) {})
+					require.Equal(e.T, index == 0, err != nil, err)
+					e.WaitForOutput("schema extend -", `{"feature_groups": [{"name": "churn", "columns": [{"name": "text", "type": "COLUMN_TYPE_STRING"}]}]}`, "churn")
+					e.appendEvents(liveFeatures, liveNode)
+				}
+			})
+			require.NoError(e.T, err)
+			e.appendEvents(`{"delete_node": {"id": "absent"}}`)
+			e.requireTexts("0", "live")
+			e.requireTexts(id, "file")
+		}
 	})
 }
 
