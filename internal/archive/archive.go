@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/singleflight"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/bilmora/genpin/internal/backup"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -56,7 +57,13 @@ type Archive struct {
 	mutex sync.Mutex
 	// segments is the latest listing and what this node has written since, whatever their lineage.
 	segments backup.Segments
-	cache    []*outboxpb.ArchiveSegment
+	cache    []cachedSegment
+}
+
+// cachedSegment has the lists of shards, or all lists if that is nil.
+type cachedSegment struct {
+	*outboxpb.ArchiveSegment
+	shards []int
 }
 
 // New returns the archive of an outbox set. It does no I/O.
@@ -193,26 +200,53 @@ func (a *Archive) RemoveSegments(historyID, generation uint64) error {
 // Callers must not modify it. The read outlasts ctx, so a subscriber
 // that gives up and returns finds the result.
 func (a *Archive) LoadSegment(ctx context.Context, historyID, generation uint64) (*outboxpb.ArchiveSegment, error) {
-	if segment := a.findCachedSegment(generation); segment != nil {
-		return segment, nil
+	loaded, err := a.loadShards(ctx, historyID, generation, nil)
+	return loaded.ArchiveSegment, err
+}
+
+// LoadShards is LoadSegment for a subscriber of shards, which must be ascending and not empty. The lists of the other shards
+// are empty, and the result does not keep them in memory.
+func (a *Archive) LoadShards(ctx context.Context, historyID, generation uint64, shards []int) (*outboxpb.ArchiveSegment, error) {
+	loaded, err := a.loadShards(ctx, historyID, generation, shards)
+	if errors.Is(err, errNoSections) {
+		// The subscribers of all shards share this read.
+		loaded, err = a.loadShards(ctx, historyID, generation, nil)
+	}
+	if err != nil || loaded.shards != nil {
+		return loaded.ArchiveSegment, err
+	}
+	// Every byte string of a whole segment may alias one buffer.
+	selected := copyWithEmptyLists(loaded.ArchiveSegment)
+	for index, archived := range loaded.Generations {
+		for _, shard := range shards {
+			copy(getShardLists(selected.Generations[index], shard), getShardLists(archived, shard))
+		}
+	}
+	return proto.CloneOf(selected), nil
+}
+
+// loadShards returns a segment with at least the lists of shards, or with all if that is nil.
+func (a *Archive) loadShards(ctx context.Context, historyID, generation uint64, shards []int) (cachedSegment, error) {
+	if cached, isCached := a.findCachedSegment(generation, shards); isCached {
+		return cached, nil
 	}
 	chain := a.GetSegments().FindChain(generation - 1)
 	if len(chain) == 0 {
 		refreshSegments := func() (any, error) { return nil, a.RefreshSegments(historyID) }
 		if _, err := a.shareCall(ctx, "list", refreshSegments); err != nil {
-			return nil, err
+			return cachedSegment{}, err
 		}
 		chain = a.GetSegments().FindChain(generation - 1)
 	}
 	if len(chain) == 0 {
-		return nil, fmt.Errorf("no segment holds generation %d", generation)
+		return cachedSegment{}, fmt.Errorf("no segment holds generation %d", generation)
 	}
-	loaded, err := a.shareCall(ctx, chain[0].String(),
-		func() (any, error) { return a.readIntoCache(historyID, chain[0]) })
+	loaded, err := a.shareCall(ctx, fmt.Sprint(chain[0], shards),
+		func() (any, error) { return a.readIntoCache(historyID, chain[0], shards) })
 	if err != nil {
-		return nil, err
+		return cachedSegment{}, err
 	}
-	return loaded.(*outboxpb.ArchiveSegment), nil
+	return loaded.(cachedSegment), nil
 }
 
 // shareCall waits for call, or for a running one with the same name.
@@ -225,15 +259,16 @@ func (a *Archive) shareCall(ctx context.Context, name string, call func() (any, 
 	}
 }
 
-func (a *Archive) findCachedSegment(generation uint64) *outboxpb.ArchiveSegment {
+func (a *Archive) findCachedSegment(generation uint64, shards []int) (_ cachedSegment, isCached bool) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	for _, segment := range a.cache {
-		if segment.AfterGeneration < generation && generation <= GetLastCut(segment).Generation {
-			return segment
+	for _, cached := range a.cache {
+		hasShards := cached.shards == nil || slices.Equal(cached.shards, shards)
+		if hasShards && cached.AfterGeneration < generation && generation <= GetLastCut(cached.ArchiveSegment).Generation {
+			return cached, true
 		}
 	}
-	return nil
+	return cachedSegment{}, false
 }
 
 func (a *Archive) readSegment(historyID uint64, key backup.Segment) (segment *outboxpb.ArchiveSegment, err error) {
@@ -244,16 +279,32 @@ func (a *Archive) readSegment(historyID uint64, key backup.Segment) (segment *ou
 	return segment, err
 }
 
-func (a *Archive) readIntoCache(historyID uint64, key backup.Segment) (*outboxpb.ArchiveSegment, error) {
-	segment, err := a.readSegment(historyID, key)
+func (a *Archive) readShards(historyID uint64, key backup.Segment, shards []int) (loaded cachedSegment, err error) {
+	if shards == nil {
+		loaded.ArchiveSegment, err = a.readSegment(historyID, key)
+		return loaded, err
+	}
+	err = a.CallHistory(historyID, func(ctx context.Context, history *backup.History) error {
+		segment, isWhole, err := readShardSections(ctx, history.GetArchive(a.set), key, shards)
+		if !isWhole {
+			loaded.shards = shards
+		}
+		loaded.ArchiveSegment, err = checkSegment(segment, err, a.set, historyID, key)
+		return err
+	})
+	return loaded, err
+}
+
+func (a *Archive) readIntoCache(historyID uint64, key backup.Segment, shards []int) (cachedSegment, error) {
+	loaded, err := a.readShards(historyID, key, shards)
 	if err != nil {
-		return nil, err
+		return cachedSegment{}, err
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if len(a.cache) == cachedSegmentCount {
 		a.cache = slices.Delete(a.cache, 0, 1)
 	}
-	a.cache = append(a.cache, segment)
-	return segment, nil
+	a.cache = append(a.cache, loaded)
+	return loaded, nil
 }

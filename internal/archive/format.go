@@ -1,8 +1,10 @@
 // Package archive keeps the generations of an outbox set in the backup location. See journal/archive-and-restore.md.
 //
-// An object is the magic, a protobuf message as one S2 block, and a CRC32C of both as a little-endian uint32. Invariants:
+// An object is the magic, a protobuf message as one S2 block, and a CRC32C of both as a little-endian uint32. A segment of format
+// version 5 has several blocks (sections.go). Invariants:
 //   - A segment holds only committed generations, so any two segments agree on what they share.
-//   - A segment is used only after its checksum, history, set and generations were compared with its key.
+//   - A segment is used only after the checksums of what is used have passed, and its history, set and generations were compared
+//     with its key.
 package archive
 
 import (
@@ -38,7 +40,10 @@ const (
 	// format4ManifestMagic is that of format versions 3 and 4.
 	format4ManifestMagic = "GPREST\x00\x02"
 	backfillNamesMagic   = "GPNAME\x00\x01"
+	magicBytes           = len(segmentMagic)
 	checksumBytes        = 4
+	// prefixBytes of a segment are read first. They normally have all but the lists, and all of an idle cluster's segment.
+	prefixBytes = 64 << 10
 )
 
 // ErrDamaged reports an object that is missing, fails its checksum or does not match its key.
@@ -60,10 +65,14 @@ func encodeObject(magic string, content message) ([]byte, error) {
 	if data, err = compression.AppendBlock(append(data, magic...), encoded); err != nil {
 		return nil, err
 	}
-	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli)), nil
+	return appendChecksum(data), nil
 }
 
-func decodeObject(magic string, data []byte, content message) error {
+func appendChecksum(data []byte) []byte {
+	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoli))
+}
+
+func checkObject(magic string, data []byte) error {
 	end := len(data) - checksumBytes
 	if end < len(magic) || crc32.Checksum(data[:end], castagnoli) != binary.LittleEndian.Uint32(data[end:]) {
 		return fmt.Errorf("%w: checksum mismatch", ErrDamaged)
@@ -71,7 +80,18 @@ func decodeObject(magic string, data []byte, content message) error {
 	if !bytes.HasPrefix(data, []byte(magic)) {
 		return fmt.Errorf("%w: the magic is %q, expected %q", errors.ErrUnsupported, data[:len(magic)], magic)
 	}
-	encoded, err := s2.Decode(nil, data[len(magic):end])
+	return nil
+}
+
+func decodeObject(magic string, data []byte, content message) error {
+	if err := checkObject(magic, data); err != nil {
+		return err
+	}
+	return decodeBlock(data[len(magic):len(data)-checksumBytes], content)
+}
+
+func decodeBlock(block []byte, content message) error {
+	encoded, err := s2.Decode(nil, block)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
@@ -109,13 +129,16 @@ type EncodedSegment struct {
 
 // EncodeSegment compresses segment.
 func EncodeSegment(segment *outboxpb.ArchiveSegment) (*EncodedSegment, error) {
-	magic := segmentMagic
-	if version := GetLastCut(segment).GetFormatVersion(); version >= format.V5 {
-		magic = getVersionedMagic(version)
-	} else if len(segment.Partitions) == 0 {
-		magic = incrementalMagic
+	var data []byte
+	var err error
+	switch version := GetLastCut(segment).GetFormatVersion(); {
+	case version >= format.V5:
+		data, err = encodeSections(getVersionedMagic(version), segment)
+	case len(segment.Partitions) == 0:
+		data, err = encodeObject(incrementalMagic, segment)
+	default:
+		data, err = encodeObject(segmentMagic, segment)
 	}
-	data, err := encodeObject(magic, segment)
 	return &EncodedSegment{
 		Key: IdentifySegment(segment), DecodedBytes: segment.SizeVT(), HasTable: len(segment.Partitions) > 0,
 		historyID: GetLastCut(segment).GetHistoryId(), data: data,
@@ -140,6 +163,25 @@ func findSegmentMagic(data []byte) string {
 	return getVersionedMagic(format.Current)
 }
 
+// hasSections reports whether data begins like a segment with sections, in a format that this release supports.
+func hasSections(data []byte) bool {
+	magic := findSegmentMagic(data)
+	return magic != segmentMagic && magic != incrementalMagic && bytes.HasPrefix(data, []byte(magic))
+}
+
+// DecodeSegment decodes the whole object of a segment.
+func DecodeSegment(data []byte) (*outboxpb.ArchiveSegment, error) {
+	magic := findSegmentMagic(data)
+	if !hasSections(data) {
+		segment := &outboxpb.ArchiveSegment{}
+		return segment, decodeObject(magic, data, segment)
+	}
+	if err := checkObject(magic, data); err != nil {
+		return nil, err
+	}
+	return decodeSections(newSliceReader(data), nil)
+}
+
 // WriteSegment stores segment durably and returns its key.
 func WriteSegment(ctx context.Context, repository *backup.SegmentRepository, segment *outboxpb.ArchiveSegment) (backup.Segment, error) {
 	encoded, err := EncodeSegment(segment)
@@ -151,23 +193,53 @@ func WriteSegment(ctx context.Context, repository *backup.SegmentRepository, seg
 
 // ReadSegment returns a segment of the given set and history.
 func ReadSegment(ctx context.Context, repository *backup.SegmentRepository, set int, historyID uint64, key backup.Segment) (*outboxpb.ArchiveSegment, error) {
-	segment := &outboxpb.ArchiveSegment{}
+	var segment *outboxpb.ArchiveSegment
 	data, err := repository.ReadSegment(ctx, key)
+	if err == nil {
+		segment, err = DecodeSegment(data)
+	}
+	return checkSegment(segment, err, set, historyID, key)
+}
+
+// errNoSections reports a segment that must be read whole.
+var errNoSections = errors.New("the segment has no sections")
+
+// readShardSections returns a segment that has at least the lists of shards, which must be ascending. isWhole says that it has all.
+func readShardSections(
+	ctx context.Context, repository *backup.SegmentRepository, key backup.Segment, shards []int,
+) (segment *outboxpb.ArchiveSegment, isWhole bool, err error) {
+	prefix, err := repository.ReadSegmentRange(ctx, key, 0, prefixBytes)
+	switch {
+	case err != nil:
+		return nil, false, err
+	case len(prefix) != prefixBytes: // The object is shorter, or the server ignores ranges.
+		segment, err = DecodeSegment(prefix)
+		return segment, true, err
+	case !hasSections(prefix):
+		return nil, false, errNoSections
+	}
+	segment, err = decodeSections(func(start, end int) ([]byte, error) {
+		if end <= len(prefix) || end == start {
+			return newSliceReader(prefix)(start, end)
+		}
+		return repository.ReadSegmentRange(ctx, key, start, end-start)
+	}, shards)
+	return segment, false, err
+}
+
+// checkSegment returns segment, the result of a read with err, if that is the one of set, historyID and key.
+func checkSegment(segment *outboxpb.ArchiveSegment, err error, set int, historyID uint64, key backup.Segment) (*outboxpb.ArchiveSegment, error) {
 	if backup.IsNotFound(err) {
 		err = ErrDamaged
 	}
 	if err == nil {
-		err = decodeObject(findSegmentMagic(data), data, segment)
-	}
-	found := IdentifySegment(segment)
-	foundHistoryID := GetLastCut(segment).GetHistoryId()
-	if err == nil && (found != key || int(segment.Set) != set || foundHistoryID != historyID) {
+		found, foundHistoryID := IdentifySegment(segment), GetLastCut(segment).GetHistoryId()
+		if found == key && int(segment.Set) == set && foundHistoryID == historyID {
+			return segment, nil
+		}
 		err = fmt.Errorf("%w: it holds %v of set %d and history %016x", ErrDamaged, found, segment.Set, foundHistoryID)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("read %v of outbox set %d: %w", key, set, err)
-	}
-	return segment, nil
+	return nil, fmt.Errorf("read %v of outbox set %d: %w", key, set, err)
 }
 
 // EncodeManifest is the inverse of DecodeManifest.

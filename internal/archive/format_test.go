@@ -21,7 +21,7 @@ func TestReleaseRefusesSegmentsOfALaterFormat(t *testing.T) {
 			magic := string(encoded.data[:len(segmentMagic)])
 			require.Equal(t, version <= format.V4, magic == segmentMagic || magic == incrementalMagic, "version %d has the magic %q", version, magic)
 
-			err = decodeObject(findSegmentMagic(encoded.data), encoded.data, &outboxpb.ArchiveSegment{})
+			_, err = DecodeSegment(encoded.data)
 			if version <= format.Current {
 				require.NoError(t, err)
 			} else {

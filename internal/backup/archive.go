@@ -180,6 +180,12 @@ func (r *SegmentRepository) ReadSegment(ctx context.Context, segment Segment) ([
 	return r.readObject(ctx, r.prefix+segment.String())
 }
 
+// ReadSegmentRange returns length bytes of a segment from offset on, or fewer if it ends before. A server that ignores ranges
+// returns the whole segment.
+func (r *SegmentRepository) ReadSegmentRange(ctx context.Context, segment Segment, offset, length int) ([]byte, error) {
+	return r.readRange(ctx, r.prefix+segment.String(), int64(offset), int64(length))
+}
+
 // WriteSegment stores a segment durably.
 func (r *SegmentRepository) WriteSegment(ctx context.Context, segment Segment, data []byte) error {
 	return r.writeBytes(ctx, r.prefix+segment.String(), data)

@@ -73,9 +73,12 @@ func (l *location) runCall(ctx context.Context, call func() error) error {
 	return err
 }
 
+// untilEnd is the length of a range that ends with its object.
+const untilEnd = -1
+
 // newReader reports an object as missing only if the location has its marker.
-func (l *location) newReader(ctx context.Context, key string) (*blob.Reader, error) {
-	input, err := l.bucket.NewReader(ctx, key, nil)
+func (l *location) newReader(ctx context.Context, key string, offset, length int64) (*blob.Reader, error) {
+	input, err := l.bucket.NewRangeReader(ctx, key, offset, length, nil)
 	if !IsNotFound(err) || l.markerKey == "" {
 		return input, err
 	}
@@ -83,17 +86,25 @@ func (l *location) newReader(ctx context.Context, key string) (*blob.Reader, err
 		return nil, err
 	}
 	// The mount may have returned since the first attempt.
-	return l.bucket.NewReader(ctx, key, nil)
+	return l.bucket.NewRangeReader(ctx, key, offset, length, nil)
 }
 
 func (l *location) readObject(ctx context.Context, key string) ([]byte, error) {
+	return l.readRange(ctx, key, 0, untilEnd)
+}
+
+func (l *location) readRange(ctx context.Context, key string, offset, length int64) ([]byte, error) {
 	return callLocation(ctx, l.directory, func() ([]byte, error) {
-		input, err := l.newReader(ctx, key)
+		input, err := l.newReader(ctx, key, offset, length)
 		if err != nil {
 			return nil, err
 		}
 		defer input.Close()
-		data := bytes.NewBuffer(make([]byte, 0, input.Size()+bytes.MinRead))
+		expectedBytes := input.Size()
+		if length != untilEnd {
+			expectedBytes = min(expectedBytes, length)
+		}
+		data := bytes.NewBuffer(make([]byte, 0, expectedBytes+bytes.MinRead))
 		_, err = data.ReadFrom(observeReads(ctx, input))
 		return data.Bytes(), err
 	})
@@ -101,7 +112,7 @@ func (l *location) readObject(ctx context.Context, key string) ([]byte, error) {
 
 // openObject returns a reader that fails once ctx has ended.
 func (l *location) openObject(ctx context.Context, key string) (io.ReadCloser, error) {
-	input, err := callLocation(ctx, l.directory, func() (io.ReadCloser, error) { return l.newReader(ctx, key) })
+	input, err := callLocation(ctx, l.directory, func() (io.ReadCloser, error) { return l.newReader(ctx, key, 0, untilEnd) })
 	if err != nil {
 		return nil, err
 	}

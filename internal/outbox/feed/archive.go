@@ -30,19 +30,38 @@ func (f *Feed) ReadGenerations(ctx context.Context, first, last uint64) ([]*outb
 	return converted, err
 }
 
-// readArchive returns at least one of the generations that follow after, or HISTORY_TRIMMED.
-func (f *Feed) readArchive(ctx context.Context, historyID, after uint64) ([]*generationSlices, error) {
-	ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
-	defer cancel()
-	segment, err := f.config.Archive.LoadSegment(ctx, historyID, after+1)
-	if err != nil {
-		return nil, apierror.New(apierror.HistoryTrimmed, "%s has trimmed generation %d, and cannot read it from the archive: %v", f.config.NodeName, after+1, err)
+// archiveCursor is the position of one subscription in the archive.
+type archiveCursor struct {
+	// unsent has generations of the latest segment, which takes many responses. They have the subscription's lists only.
+	unsent []*outboxpb.ArchivedGeneration
+}
+
+// dropThrough forgets the generations through after.
+func (c *archiveCursor) dropThrough(after uint64) {
+	for len(c.unsent) > 0 && c.unsent[0].Cut.Generation <= after {
+		c.unsent = c.unsent[1:]
+	}
+	if len(c.unsent) == 0 {
+		c.unsent = nil
+	}
+}
+
+// readArchive returns at least one of the generations that follow after, with the lists of shards, or HISTORY_TRIMMED.
+// cursor must have no generation through after.
+func (f *Feed) readArchive(ctx context.Context, cursor *archiveCursor, historyID, after uint64, shards []int) ([]*generationSlices, error) {
+	if len(cursor.unsent) == 0 {
+		ctx, cancel := context.WithTimeout(ctx, archiveTimeout)
+		defer cancel()
+		segment, err := f.config.Archive.LoadShards(ctx, historyID, after+1, shards)
+		if err != nil {
+			return nil, apierror.New(apierror.HistoryTrimmed, "%s has trimmed generation %d, and cannot read it from the archive: %v", f.config.NodeName, after+1, err)
+		}
+		cursor.unsent = segment.Generations
+		cursor.dropThrough(after)
 	}
 	var generations []*generationSlices
-	for _, generation := range segment.Generations {
-		if generation.Cut.Generation > after {
-			generations = append(generations, &generationSlices{cut: generation.Cut, lists: generation.Lists})
-		}
+	for _, generation := range cursor.unsent {
+		generations = append(generations, &generationSlices{cut: generation.Cut, lists: generation.Lists})
 	}
 	return generations, nil
 }

@@ -39,17 +39,20 @@ func (f *Feed) Subscribe(request *genpinv1.SubscribeRequest, call grpc.ServerStr
 	if err := f.checkSubscriberHistory(ctx, request); err != nil {
 		return err
 	}
+	var cursor archiveCursor
 	for after := request.AfterGeneration; ; {
 		changed := f.changed.Subscribe()
 		available := f.available.Load()
-		response, err := f.buildResponse(ctx, request, shards, after, available)
+		response, err := f.buildResponse(ctx, request, shards, &cursor, after, available)
 		if err == nil {
 			err = call.Send(response)
 		}
 		if err != nil {
 			return err
 		}
-		if after = response.ThroughGeneration; after >= available {
+		after = response.ThroughGeneration
+		cursor.dropThrough(after)
+		if after >= available {
 			if err := wait.Receive(ctx, changed); err != nil {
 				return err
 			}
@@ -102,7 +105,9 @@ func (f *Feed) checkSubscriberHistory(ctx context.Context, request *genpinv1.Sub
 }
 
 // buildResponse covers some of the generations in (after, available], or none if there are none.
-func (f *Feed) buildResponse(ctx context.Context, request *genpinv1.SubscribeRequest, shards []int, after, available uint64) (*genpinv1.SubscribeResponse, error) {
+func (f *Feed) buildResponse(
+	ctx context.Context, request *genpinv1.SubscribeRequest, shards []int, cursor *archiveCursor, after, available uint64,
+) (*genpinv1.SubscribeResponse, error) {
 	head := f.config.Cuts.GetHeadCut()
 	if after < f.config.Archive.GetTrimGeneration(head) {
 		return nil, sequencer.NewTrimmed(f.config.Cuts.GetHeadCut(), after+1)
@@ -124,7 +129,7 @@ func (f *Feed) buildResponse(ctx context.Context, request *genpinv1.SubscribeReq
 	}
 	generations, err := f.cache.getGenerations(ctx, after+1, available)
 	if IsTrimmed(err) {
-		if generations, err = f.readArchive(ctx, head.HistoryId, after); err != nil {
+		if generations, err = f.readArchive(ctx, cursor, head.HistoryId, after, shards); err != nil {
 			return nil, err
 		}
 	}

@@ -8,8 +8,7 @@ import (
 	"math"
 	"strings"
 
-	"github.com/klauspost/compress/s2"
-
+	"github.com/bilmora/genpin/internal/archive"
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/mvcc"
 )
@@ -92,9 +91,11 @@ type Files map[string][]byte
 // AddFile adds a file. It decompresses the segments of the archive and of the disk engine, which are the only compressed formats.
 func (f Files) AddFile(path string, content []byte) error {
 	if strings.Contains(path, "/outbox-") && strings.HasSuffix(path, ".segment") {
-		const magicBytes, checksumBytes = 8, 4
-		var err error
-		if content, err = s2.Decode(nil, content[magicBytes:len(content)-checksumBytes]); err != nil {
+		segment, err := archive.DecodeSegment(content)
+		if err == nil {
+			content, err = segment.MarshalVT()
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
 	} else if strings.HasSuffix(path, ".segment") {
