@@ -46,3 +46,17 @@ A gateway retries too, so it adds the condition for a caller that sends none.
 - A leader of `d64f3d93` ignores the fields, and the snapshots have no version before format version 5.
 - A retry after more than 256 changes of snapshots or moves, or after its erasure was forgotten, applies the call again. That happens before the call returns.
 - A call that has failed with an unknown outcome can still take effect once. So a delayed `OpenStream` of a failed call can fence another client's producer (K234).
+
+## Why an attempt without the fields cannot be fenced (K1303)
+
+Take two runs of one caller. In the first it sets the recall 0.5, repeats that on another connection because the attempt is delayed, and sets 1; the delayed attempt then arrives.
+In the second it sets 0.5, then 1, and then 0.5 again. The servers receive the same bytes, on the same connections and at the same times: the requests have no id and no time of sending, and their timeout is relative.
+The first run must end with 1 and the second with 0.5, so no server is right in both. The same holds for `Erase`, snapshots and moves.
+
+| Option | Result |
+|---|---|
+| Refuse such calls | Safe, but it breaks every released client and every caller that never retries |
+| Drop a repetition of a recent request | Wrong in the second run |
+| Refuse what a gateway reads just after its own pause | Would pass the first script, which pauses a gateway, but not a slow link or a proxy. Not built |
+
+`test/knownissues` has the case with a slow link.
