@@ -58,6 +58,7 @@ type Host struct {
 	diskSpace  atomic.Int32
 	// stalledTicks is member.hostStalledTicks.
 	stalledTicks atomic.Uint64
+	probe        diskProbe
 	// failedGroupCount counts the groups with a storageFailure.
 	failedGroupCount atomic.Int32
 	started          chan struct{}
@@ -73,7 +74,7 @@ func NewHost(config HostConfig) (*Host, error) {
 	h := &Host{
 		config: config, id: config.Members.FindByName(config.Name).ID,
 		founding: newFoundingConfiguration(config.Members.ListFounders()), viewChanged: make(chan struct{}, 1),
-		started: make(chan struct{}), stopped: make(chan struct{}),
+		started: make(chan struct{}), stopped: make(chan struct{}), probe: diskProbe{requested: make(chan struct{}, 1)},
 	}
 	h.SetLinks(leadership.Links{}, 0)
 	h.reach.Store(&leadership.Reach{})
@@ -163,6 +164,7 @@ func (h *Host) Run(ctx context.Context) error {
 	defer close(h.stopped)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.Go(func() error { return h.followView(ctx) })
+	workers.Go(func() error { return h.runProbes(ctx) })
 	for _, g := range h.groups {
 		workers.Go(func() error { return g.run(ctx) })
 	}
@@ -184,10 +186,11 @@ func (h *Host) runTicker(ctx context.Context) {
 		h.areChangesEnabled.Store(h.config.AreChangesEnabled == nil || h.config.AreChangesEnabled())
 		h.pollViewConfirmation()
 		h.completeChanges()
-		var stalledTicks uint64
+		var stalledTicks, writeCount uint64
 		for _, g := range h.groups {
 			g.stepMember(func(m *member) {
 				stalledTicks = max(stalledTicks, m.getStalledWriteTicks())
+				writeCount += m.writes.completedCount
 				// Leaders take their ticks in batches, so that the heartbeats of all groups share a frame.
 				if !m.election.isLeader {
 					m.tick()
@@ -200,6 +203,10 @@ func (h *Host) runTicker(ctx context.Context) {
 			if tickCount%recoveryLogTicks == 0 && !g.GetTermState().Serving {
 				g.logger.Warn("not serving", "recovery", g.GetStatus().Recovery)
 			}
+		}
+		// Only another member could act on a stall.
+		if len(h.getView().ListIDs()) > 1 {
+			stalledTicks = max(stalledTicks, h.probe.advanceTick(writeCount))
 		}
 		h.stalledTicks.Store(stalledTicks)
 	}

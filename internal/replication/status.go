@@ -106,7 +106,7 @@ func (g *Group) GetStatus() Status {
 	if m.election.isLeader {
 		status.Unheard = g.host.listNames(slices.DeleteFunc(m.omitObservers(newMemberSet(m.peerIDs...)).listIDs(), m.canAcknowledge))
 	}
-	if m.getStalledWriteTicks() >= defaultSilenceTicks {
+	if m.getStalledTicks() >= defaultSilenceTicks {
 		status.Blocker = fmt.Sprintf("%s has a write that does not return; repair its disk, or replace the node", g.host.config.Name)
 	}
 	if damage := g.current.damage.Load(); damage != nil {

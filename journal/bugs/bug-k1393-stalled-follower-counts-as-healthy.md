@@ -15,4 +15,4 @@ Letting a stalled member ignore heartbeats would have needed no new field, but r
 
 **Tests.** `TestFollowerWithAStalledDiskIsDemoted` and `TestPausedFollowerIsNotDemotedInFavorOfAStalledOne`.
 
-**Still open (K1704).** Only a running write shows a stall, so a set without writes hides it. A periodic probe write would show it, and was not tried. `test/knownissues` has the script.
+Only a running write shows a stall, so a set without writes still hid it: see [K1704](bug-k1704-idle-set-hides-a-stalled-disk.md).

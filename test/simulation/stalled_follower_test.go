@@ -43,3 +43,21 @@ func TestPausedFollowerIsNotDemotedInFavorOfAStalledOne(t *testing.T) {
 		c.WaitForOutput("status", "", "its demotion is complete")
 	})
 }
+
+func TestStalledFollowerOfAnIdleSetIsDemoted(t *testing.T) {
+	runLostMemberScenario(t, 3, func(c *lostMemberCluster) {
+		c.requireService()
+		leader := waitForGroupLeader(c.Cluster, "sequencer", "", time.Second).name
+		followers := slices.DeleteFunc(c.ListNodes("outbox"), func(name string) bool { return name == leader })
+		// The backups of the last write cause further cuts.
+		time.Sleep(30 * time.Second)
+		c.SetFaults(&faultpb.SetFaultsRequest{SyncStalled: new(true)}, followers[0])
+		c.WaitForOutput("status", "", followers[0]+" is not heard by its leader and its demotion is complete")
+		c.WaitForOutput("status", "", followers[0]+" has a write that does not return")
+		c.Stop(followers[1])
+		c.Start(followers[1])
+		c.requireService()
+		c.SetFaults(&faultpb.SetFaultsRequest{ClearAll: true}, followers[0])
+		waitForRedundancy(c.Cluster, 3, 1)
+	})
+}
