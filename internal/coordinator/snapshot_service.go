@@ -93,7 +93,7 @@ func (s *snapshotService) updateSnapshots(ctx context.Context, request *coordina
 	}
 	c.mutex.Lock()
 	now := c.getTime()
-	usages := l.publisher.listSnapshotUsages()
+	usages := l.publisher.listSnapshotUsages(now)
 	isReady := l.publisher.hasHeardReplicas(now) && !l.publisher.isResuming() && c.outbox.head != 0
 	formatVersion := c.outbox.formatVersion
 	c.mutex.Unlock()

@@ -20,6 +20,9 @@ import (
 // minDiskHistoryBytes is what a snapshot may cost a replica that has no history_budget, however little data that has.
 const minDiskHistoryBytes = 1 << 30
 
+// siblingRestartTimeout is how long a disconnected replica still counts as a disk with room.
+const siblingRestartTimeout = time.Minute
+
 // snapshotList is the named snapshots at one time, ascending by name. Its methods do no I/O and read no clock.
 type snapshotList []*genpinv1.NamedSnapshot
 
@@ -70,12 +73,15 @@ func (u historyUsage) getShare() float64 {
 }
 
 // listSnapshotUsages returns the usage of each connected replica, the one nearest to its limit first.
-func (p *progress) listSnapshotUsages() (usages []historyUsage) {
+func (p *progress) listSnapshotUsages(now time.Duration) (usages []historyUsage) {
 	isCounted := func(r *replica) bool { return r.isConnected && p.hasCurrentHistory(r) }
 	for _, s := range p.shards {
 		// One full disk delays no publication, and a failed snapshot does not return when the disk has room again.
 		hasRoom := slices.ContainsFunc(s.replicas, func(r *replica) bool {
-			return isCounted(r) && r.report.Phase != genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL
+			isPresent := r.isConnected || now-r.reportTime < siblingRestartTimeout
+			// A replica reports no history while it loads.
+			isOwn := r.report.HistoryId == 0 || r.report.HistoryId == p.historyID
+			return isPresent && isOwn && r.report.Phase != genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL
 		})
 		for _, r := range s.replicas {
 			if !isCounted(r) {

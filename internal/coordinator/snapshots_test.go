@@ -36,6 +36,21 @@ func TestEachReplicaIsJudgedByItsOwnHistoryAndFloor(t *testing.T) {
 			r.report.Phase, r.report.HistoryBytes, r.report.HistoryBudgetBytes, r.report.Floor = state.phase, state.historyBytes, budgetBytes, state.floor
 		}
 		list := snapshotList{{Name: "campaign", Generation: snapshotGeneration}}
-		require.Equal(t, test.isFailing, list.failSnapshots(1, h.listSnapshotUsages()), name)
+		require.Equal(t, test.isFailing, list.failSnapshots(1, h.listSnapshotUsages(h.now)), name)
 	}
+}
+
+// K1743
+func TestSnapshotOutlastsARestartBesideAFullDisk(t *testing.T) {
+	h := newHarness()
+	full, sibling := h.connect("a", 0), h.connect("b", 0)
+	h.report(20, full, sibling)
+	full.report.Phase, full.report.HistoryBytes, full.report.Floor = genpinv1.ReplicaPhase_REPLICA_PHASE_DISK_FULL, 25, 10
+	list := snapshotList{{Name: "campaign", Generation: 10}}
+	h.disconnectReplica(sibling, h.now)
+	require.False(t, list.failSnapshots(1, h.listSnapshotUsages(h.now+siblingRestartTimeout/2)))
+	loading := h.connectReplica(sibling.identity, h.now)
+	require.False(t, list.failSnapshots(1, h.listSnapshotUsages(h.now+siblingRestartTimeout)))
+	h.disconnectReplica(loading, h.now)
+	require.True(t, list.failSnapshots(1, h.listSnapshotUsages(h.now+siblingRestartTimeout)))
 }
