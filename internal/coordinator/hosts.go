@@ -21,8 +21,10 @@ type host struct {
 	configuredShards []uint32
 	placementVersion uint64
 	// replicas are the shards of the latest report, ascending.
-	replicas    []*replica
-	reportTime  time.Duration
+	replicas   []*replica
+	reportTime time.Duration
+	// removalTime is when a shard last left the reports.
+	removalTime time.Duration
 	isConnected bool
 }
 
@@ -123,6 +125,7 @@ func (p *progress) replaceReplicas(h *host, reports []*genpinv1.ShardReport, now
 			replicas[position] = r
 		} else {
 			p.removeReplica(r, now)
+			h.removalTime = now
 		}
 	}
 	for position, index := range indexes {

@@ -12,6 +12,10 @@ import (
 // releaseDelay lets the gateways learn that a replica has no route, and their reads end, before its host deletes it.
 const releaseDelay = time.Second
 
+// releaseTimeout ends the wait for a host that deletes none of its retired replicas, as with a hung disk. It then counts
+// like one that is down, and only erasure waits for it.
+const releaseTimeout = 20 * time.Second
+
 // This file carries the placement out. It keeps no state that a new leader would need: a host adds the shards that it
 // is to hold, and keeps any other until every host that is to hold that one can serve every leased generation.
 
@@ -139,7 +143,7 @@ func (p *publisher) listMoves(now time.Duration) []*genpinv1.ShardMove {
 			case !r.isRetired:
 				move.Phase = genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_KEEPING
 				move.AwaitedNodes, _ = p.listAwaitedNodes(r)
-			case h.isMovable || now-r.retireTime < releaseDelay:
+			case h.isMovable && now-max(r.retireTime, h.removalTime) < releaseTimeout || now-r.retireTime < releaseDelay:
 				move.Phase = genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_RELEASING
 			default:
 				continue // It cannot delete the shard, but it may be stopped.

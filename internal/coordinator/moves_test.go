@@ -167,3 +167,18 @@ func TestHostWithoutShardsIsHeard(t *testing.T) {
 	require.Equal(t, []string{"new"}, nodes)
 	require.True(t, hasSilentShard)
 }
+
+// K1503
+func TestMoveEndsWhenItsOldHostDeletesNothing(t *testing.T) {
+	h := newMoveHarness(t)
+	h.moveShard("old", "new")
+	h.reportHost("new", 1, newShardReports(10, 1, 1))
+	h.requireShardState(releaseTimeout-1, []string{"new"}, []string{"old"})
+	require.Len(t, h.listMoves(h.now), 1)
+	require.Empty(t, h.listMoves(h.now+1))
+
+	// A host that makes progress gets the time again.
+	h.reportHost("old", 1, newShardReports(10, 1, 1))
+	moves := h.listMoves(h.now + releaseTimeout - 1)
+	require.Equal(t, genpinv1.ShardMovePhase_SHARD_MOVE_PHASE_RELEASING, moves[len(moves)-1].Phase)
+}
