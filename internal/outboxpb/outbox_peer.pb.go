@@ -962,7 +962,9 @@ type Cut struct {
 	Offsets        []uint64 `protobuf:"varint,3,rep,packed,name=offsets,proto3" json:"offsets,omitempty"`
 	ByteCounts     []uint64 `protobuf:"varint,4,rep,packed,name=byte_counts,json=byteCounts,proto3" json:"byte_counts,omitempty"`
 	OpenGeneration uint64   `protobuf:"varint,5,opt,name=open_generation,json=openGeneration,proto3" json:"open_generation,omitempty"`
-	TrimGeneration uint64   `protobuf:"varint,6,opt,name=trim_generation,json=trimGeneration,proto3" json:"trim_generation,omitempty"`
+	// Only in a cut that a restore has copied to its archive, which has no open_generation: that of the original.
+	OriginalOpenGeneration uint64 `protobuf:"varint,23,opt,name=original_open_generation,json=originalOpenGeneration,proto3" json:"original_open_generation,omitempty"`
+	TrimGeneration         uint64 `protobuf:"varint,6,opt,name=trim_generation,json=trimGeneration,proto3" json:"trim_generation,omitempty"`
 	// The latest backfill of each store that has had one.
 	Backfills []*BackfillRecord `protobuf:"bytes,7,rep,name=backfills,proto3" json:"backfills,omitempty"`
 	// The stores whose StoreControl changes at this generation.
@@ -1070,6 +1072,13 @@ func (x *Cut) GetByteCounts() []uint64 {
 func (x *Cut) GetOpenGeneration() uint64 {
 	if x != nil {
 		return x.OpenGeneration
+	}
+	return 0
+}
+
+func (x *Cut) GetOriginalOpenGeneration() uint64 {
+	if x != nil {
+		return x.OriginalOpenGeneration
 	}
 	return 0
 }
@@ -2409,7 +2418,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\vhead_schema\x18\x02 \x01(\v2\x11.genpin.v1.SchemaR\n" +
 	"headSchema\x123\n" +
 	"\fhead_lineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\vheadLineage\x12*\n" +
-	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\xca\t\n" +
+	"\ablocker\x18\x1f \x01(\v2\x10.genpin.v1.ErrorR\ablocker\"\x84\n" +
+	"\n" +
 	"\x03Cut\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -2419,7 +2429,8 @@ const file_outbox_peer_proto_rawDesc = "" +
 	"\aoffsets\x18\x03 \x03(\x04R\aoffsets\x12\x1f\n" +
 	"\vbyte_counts\x18\x04 \x03(\x04R\n" +
 	"byteCounts\x12'\n" +
-	"\x0fopen_generation\x18\x05 \x01(\x04R\x0eopenGeneration\x12'\n" +
+	"\x0fopen_generation\x18\x05 \x01(\x04R\x0eopenGeneration\x128\n" +
+	"\x18original_open_generation\x18\x17 \x01(\x04R\x16originalOpenGeneration\x12'\n" +
 	"\x0ftrim_generation\x18\x06 \x01(\x04R\x0etrimGeneration\x127\n" +
 	"\tbackfills\x18\a \x03(\v2\x19.genpin.v1.BackfillRecordR\tbackfills\x127\n" +
 	"\x0echanged_stores\x18\b \x03(\x0e2\x10.genpin.v1.StoreR\rchangedStores\x12)\n" +

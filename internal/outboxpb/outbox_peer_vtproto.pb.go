@@ -954,6 +954,13 @@ func (m *Cut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xf2
 		}
 	}
+	if m.OriginalOpenGeneration != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OriginalOpenGeneration))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.DeletedSources) > 0 {
 		for iNdEx := len(m.DeletedSources) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.DeletedSources[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2684,6 +2691,9 @@ func (m *Cut) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.OriginalOpenGeneration != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OriginalOpenGeneration))
 	}
 	if len(m.Lineage) > 0 {
 		for _, e := range m.Lineage {
@@ -5776,6 +5786,25 @@ func (m *Cut) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalOpenGeneration", wireType)
+			}
+			m.OriginalOpenGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalOpenGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
@@ -11418,6 +11447,25 @@ func (m *Cut) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OriginalOpenGeneration", wireType)
+			}
+			m.OriginalOpenGeneration = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OriginalOpenGeneration |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)

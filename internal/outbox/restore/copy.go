@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -138,9 +139,14 @@ func (c *copier) copySegment(ctx context.Context, id segmentID) error {
 			removeReverseEdgeChunks(generation, layout)
 		}
 		generation.Cut.HistoryId = c.historyID
+		generation.Cut.OriginalOpenGeneration = getOriginalOpenGeneration(generation.Cut)
 		generation.Cut.OpenGeneration = 0
 	}
 	return c.writeSegment(ctx, segment)
+}
+
+func getOriginalOpenGeneration(cut *outboxpb.Cut) uint64 {
+	return cmp.Or(cut.OpenGeneration, cut.OriginalOpenGeneration)
 }
 
 // recordFinalState takes the cut and the streams from a segment that ends with the restored generation.
@@ -148,6 +154,7 @@ func (c *copier) recordFinalState(segment *outboxpb.ArchiveSegment) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.cut = proto.CloneOf(archive.GetLastCut(segment))
+	c.cut.OpenGeneration = getOriginalOpenGeneration(c.cut)
 	for _, streams := range archive.ComputeFinalStreams(segment) {
 		c.partitions[streams.Partition] = streams
 	}

@@ -1,6 +1,7 @@
 package restore
 
 import (
+	"log/slog"
 	"testing"
 	"time"
 
@@ -41,4 +42,19 @@ func TestSegmentWithoutTimesDoesNotCountBeforeItsUpload(t *testing.T) {
 	_, err := c.runRestore(Options{Time: beforeUpload, IsExact: true})
 	require.ErrorContains(t, err, "the archive begins after")
 	require.EqualValues(t, 4, c.requireRestore(Options{Time: time.Now().Add(2 * time.Second), IsExact: true}).SourceCut.Generation)
+}
+
+func TestRestoreOfCopiedGenerationsIsOpen(t *testing.T) {
+	c := newLostCluster(t, 1, "file://"+t.TempDir())
+	c.writeSegment(0, 0, 10)
+	c.writeBackups(2)
+	c.requireRestore(Options{})
+	for _, generation := range []uint64{8, 5} {
+		sourceID := c.config.ClusterID
+		c.config.ClusterID += "-next"
+		manifest, err := Run(t.Context(), c.config, &Options{SourceID: sourceID, MaxGeneration: generation, Logger: slog.New(slog.DiscardHandler)})
+		require.NoError(t, err)
+		require.Equal(t, generation, manifest.SourceCut.Generation)
+		require.NotZero(t, manifest.Genesis.OpenGeneration)
+	}
 }
