@@ -244,6 +244,10 @@ func (h queryHandler) HandleFailure(tag queryTag, failure fanout.Failure) {
 	if err.Reason == apierror.StoreLagging {
 		err = err.WithGenerations(generation, failure.Available)
 	}
+	if err.Reason == apierror.LeaseExpired && t.pin.IsBounded {
+		// The read has no lease, and another gateway can answer it.
+		err = apierror.New(apierror.CoordinatorUnavailable, "the stores no longer retain generation %d, and no coordinator has told this gateway of a newer one", generation)
+	}
 	switch {
 	case failure.IsBusy && (max(l.saturatedAt, t.read.EarlierDelays.SaturatedAt) > t.read.Span.Start || l.isDelayedByRounds(t, err)):
 		// The read has spent its time behind other reads, so the shard is not at fault.
