@@ -13,6 +13,7 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -224,12 +225,13 @@ func (v View) GetName(id ID) string {
 	return findMember(slices.Concat(v.members, v.removed), func(member Member) bool { return member.ID == id }).Name
 }
 
-// WithAddresses returns v with the addresses that source has for the same names.
+// WithAddresses returns v with the addresses, and any sites, that source has for the same names.
 func (v View) WithAddresses(source View) View {
 	v.members = slices.Clone(v.members)
 	for index, member := range v.members {
 		if other := source.FindByName(member.Name); other.ID != 0 {
 			v.members[index].Address = other.Address
+			v.members[index].Site = cmp.Or(other.Site, member.Site)
 		}
 	}
 	return v

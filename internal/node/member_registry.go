@@ -58,7 +58,7 @@ func (r *memberRegistry) ObserveHistory(historyID uint64) {
 	}
 }
 
-// mergeView adopts view at that index of Cluster.ListViews, if it is newer. The addresses of the cluster file take
+// mergeView adopts view at that index of Cluster.ListViews, if it is newer. The addresses and sites of the cluster file take
 // precedence, so that a whole cluster can still be moved by editing its files.
 func (r *memberRegistry) mergeView(index int, view membership.View) {
 	r.mutex.Lock()

@@ -29,3 +29,17 @@ func TestViewsOfAnotherHistoryAreIgnoredAndDropped(t *testing.T) {
 	require.Equal(t, []string{"a", "b"}, r.GetMembers().Coordinators.ListNames())
 	require.Equal(t, "file:1", r.GetMembers().FindNode("a").Address)
 }
+
+// K1404
+func TestSitesOfTheClusterFileTakePrecedence(t *testing.T) {
+	file, err := membership.NewInitialView([]membership.Member{{Name: "a", Site: "east"}, {Name: "b"}})
+	require.NoError(t, err)
+	committed, err := membership.NewInitialView([]membership.Member{{Name: "a"}})
+	require.NoError(t, err)
+	committed, err = committed.Apply(membership.Change{Add: membership.Member{Name: "b", Site: "west"}, HistoryID: 1})
+	require.NoError(t, err)
+	r := newMemberRegistry(membership.Cluster{Coordinators: file})
+	r.mergeView(0, committed)
+	require.Equal(t, "east", r.GetMembers().FindNode("a").Site)
+	require.Equal(t, "west", r.GetMembers().FindNode("b").Site)
+}

@@ -16,6 +16,9 @@ func (r *rebuild) waitForNodes(ctx context.Context, nodes []*cluster.Node) (*gen
 	var pending []string
 	for logTime := time.Now(); ; {
 		status, polled := r.listPending(ctx, nodes)
+		if err := checkHostsAreNotDrained(nodes, status.FindLeader()); err != nil {
+			return nil, err
+		}
 		if len(polled) == 0 {
 			return status, nil
 		}
@@ -62,6 +65,18 @@ func (r *rebuild) listPending(ctx context.Context, nodes []*cluster.Node,
 		}
 	}
 	return status, nil
+}
+
+// checkHostsAreNotDrained refuses a host of nodes that will never get the shards of its cluster file. leader may be nil.
+func checkHostsAreNotDrained(nodes []*cluster.Node, leader *genpinv1.CoordinatorStatus) error {
+	for _, host := range leader.GetHosts() {
+		hasShardsInFile := func(spec *cluster.Node) bool { return spec.Name == host.Node && len(spec.Shards) > 0 }
+		if host.IsDrained && slices.ContainsFunc(nodes, hasShardsInFile) {
+			return fmt.Errorf("the cluster file gives shards to %q, which has been drained: expected a new name. "+
+				"Or give it shards with `genpin shards move --to %[1]s`, and repeat the command", host.Node)
+		}
+	}
+	return nil
 }
 
 // describeHost returns nothing if the host serves all its shards in sync.

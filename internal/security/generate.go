@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"go.yaml.in/yaml/v3"
@@ -64,6 +65,9 @@ func Generate(config *cluster.Config, extraHosts []string) error {
 			return err
 		}
 	}
+	if err := renewUnlistedCertificates(config, authority); err != nil {
+		return err
+	}
 	if isExistingPath(config.Security.TokenFile) {
 		return nil
 	}
@@ -76,6 +80,33 @@ func Generate(config *cluster.Config, extraHosts []string) error {
 		return err
 	}
 	return replaceFile(config.Security.TokenFile, content, 0o600)
+}
+
+// renewUnlistedCertificates renews those of IssueNodeCertificate, with the hosts that they have.
+func renewUnlistedCertificates(config *cluster.Config, authority *tls.Certificate) error {
+	directory := config.Security.TLSDirectory
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		fileName, isCertificate := strings.CutSuffix(entry.Name(), ".crt")
+		name, isOfNode := strings.CutPrefix(fileName, getNodeFileName(""))
+		if !isCertificate || !isOfNode || config.FindNode(name) != nil {
+			continue
+		}
+		// Without its key or this authority's signature, the file is not from IssueNodeCertificate.
+		previous, err := loadKeyPair(directory, fileName)
+		if err != nil || previous.Leaf.CheckSignatureFrom(authority.Leaf) != nil {
+			continue
+		}
+		template := newNodeTemplate(&cluster.Node{Name: name}, nil)
+		template.DNSNames, template.IPAddresses = previous.Leaf.DNSNames, previous.Leaf.IPAddresses
+		if err := issueCertificate(directory, fileName, template, authority); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // IssueNodeCertificate writes the certificate and key of a node that config need not list, with the existing authority.

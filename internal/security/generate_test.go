@@ -32,3 +32,21 @@ func TestRenewalKeepsExtraHostsUnlessOthersAreGiven(t *testing.T) {
 	require.NoError(t, Generate(config, []string{}))
 	require.False(t, isValidFor("first", "balancer.example"))
 }
+
+// K1406
+func TestRenewalCoversJoinedNodes(t *testing.T) {
+	directory := t.TempDir()
+	config := &cluster.Config{Security: cluster.Security{TLSDirectory: directory, TokenFile: filepath.Join(directory, "tokens.yaml")}}
+	require.NoError(t, Generate(config, nil))
+	require.NoError(t, IssueNodeCertificate(config, &cluster.Node{Name: "joined", Address: "joined.example:1", HTTPAddress: "192.0.2.1:2"}))
+	previous, err := loadKeyPair(directory, getNodeFileName("joined"))
+	require.NoError(t, err)
+	require.NoError(t, Generate(config, nil))
+	renewed, err := loadKeyPair(directory, getNodeFileName("joined"))
+	require.NoError(t, err)
+	require.NotEqual(t, previous.Leaf.SerialNumber, renewed.Leaf.SerialNumber)
+	require.Equal(t, previous.Leaf.Subject, renewed.Leaf.Subject)
+	require.Equal(t, previous.Leaf.PublicKey, renewed.Leaf.PublicKey)
+	require.NoError(t, renewed.Leaf.VerifyHostname("joined.example"))
+	require.NoError(t, renewed.Leaf.VerifyHostname("192.0.2.1"))
+}

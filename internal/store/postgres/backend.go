@@ -177,6 +177,9 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 	b.database.readers.Reset()
 	var row *stateRow
 	err := b.runTransaction(ctx, func(tx pgx.Tx) (err error) {
+		if row = b.findForeignState(ctx, tx); row != nil {
+			return nil
+		}
 		if _, err := tx.Exec(ctx, b.qualify(endAbandonedWriters)); err != nil {
 			return err
 		}
@@ -219,6 +222,28 @@ func (b *Backend) Load(ctx context.Context) (*genpinv1.ReplicaState, error) {
 	}
 	b.adoptState(row)
 	return row.state, nil
+}
+
+// findForeignState returns the shard of a schema that belongs to another cluster, whose sessions must not be ended, or nil.
+// An abandoned writer may block the read, so that has a timeout.
+func (b *Backend) findForeignState(ctx context.Context, tx pgx.Tx) *stateRow {
+	savepoint, err := tx.Begin(ctx)
+	if err != nil {
+		return nil
+	}
+	defer func() { _ = savepoint.Rollback(ctx) }() // The next statement reports a broken connection.
+	var exists bool
+	query := b.qualify(`SELECT to_regclass('{schema}.state') IS NOT NULL FROM set_config('lock_timeout', '1s', true)`)
+	if savepoint.QueryRow(ctx, query).Scan(&exists) != nil || !exists {
+		return nil
+	}
+	var shard []byte
+	row := &stateRow{}
+	if savepoint.QueryRow(ctx, b.qualify(`SELECT shard`+fromState)).Scan(&shard) != nil || proto.Unmarshal(shard, &row.shard) != nil ||
+		row.shard.ClusterId == b.shard.ClusterId {
+		return nil
+	}
+	return row
 }
 
 func (b *Backend) adoptState(row *stateRow) {

@@ -126,6 +126,18 @@ func TestOtherShardIsRefused(t *testing.T) {
 	require.ErrorContains(t, err, "holds the data of")
 }
 
+// K1407
+func TestOtherClusterEndsNoSession(t *testing.T) {
+	c, _, database := startReplica(t)
+	writer, err := connectDatabase(t, database.URL).Begin(t.Context())
+	require.NoError(t, err)
+	_, err = writer.Exec(t.Context(), `LOCK TABLE "genpin_feature-0-0".state IN ROW EXCLUSIVE MODE`)
+	require.NoError(t, err)
+	_, err = openDatabase(t, database.URL).NewBackend(c.Replicas[0], &genpinv1.ShardIdentity{ClusterId: "other"}).Load(t.Context())
+	require.ErrorContains(t, err, "holds the data of")
+	require.NoError(t, writer.Commit(t.Context()))
+}
+
 func TestInvalidURLIsNotRepeated(t *testing.T) {
 	_, err := postgres.Open("postgres://user:secret@127.0.0.1:port/database")
 	require.ErrorContains(t, err, "postgres_url")
