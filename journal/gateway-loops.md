@@ -50,3 +50,4 @@ The searches alone take 2.9 cores.
 
 Page faults inside the loop were the prototype's finding. The first 256 MiB of the heap are now faulted in by another thread once the first stream opens, so that an unused gateway stays small.
 That takes 0.38 s of CPU out of the loops. Every run that was to measure the first 2 s, and the tail of a failure at the peak, was among those that the hypervisor disturbed, so **the target of 20 ms is not shown.**
+The rest of the huge pages is [faulted in ahead of the cache](limits-at-the-peak.md#faults-of-huge-pages-in-the-loop).

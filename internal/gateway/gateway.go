@@ -140,6 +140,9 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 	options.OnStatus = func(status loop.Status) {
 		reads.metrics.recordStatus(mainLoop, status)
 		reads.epoch.Store(status.Epoch)
+		if cachedBytes := options.Cache.GetStatistics().Bytes; cachedBytes > 0 {
+			node.PrefaultHeap(cachedBytes)
+		}
 		health.setImpairment(ctx, status.Impairment)
 	}
 	if err := loops.start(ctx, options); err != nil {

@@ -71,7 +71,7 @@ type readStream struct {
 }
 
 func (s *readService) serveReadStream(_ any, stream grpc.ServerStream) error {
-	node.PrefaultHeap()
+	node.PrefaultHeap(0)
 	r := &readStream{service: s, stream: stream, hasResults: make(chan struct{}, 1)}
 	r.grant = security.GetGrant(stream.Context())
 	r.sender, _ = stream.(direct.Sender)

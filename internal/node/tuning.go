@@ -19,8 +19,11 @@ import (
 const (
 	// gatewayProcessorCount covers the loop, the writes of its messages and of its results, and large reads.
 	gatewayProcessorCount = 4
-	prefaultedHeapSize    = 256 * cluster.MiB
-	hugeHeapSize          = 512 * cluster.MiB
+	// The first hugeHeapSize of a gateway's heap has huge pages, whose faults can each take milliseconds on a virtual
+	// machine. They are mapped in advance, from minPrefaultedSize on in steps of prefaultStepSize.
+	hugeHeapSize      = 512 * cluster.MiB
+	minPrefaultedSize = 256 * cluster.MiB
+	prefaultStepSize  = 32 * cluster.MiB
 )
 
 // heapBallast is never touched, so it occupies no memory, but it counts as live heap: a process with little live
@@ -30,9 +33,12 @@ var heapBallast []byte
 // TuneRuntime sets these, unless the environment takes precedence or the process runs several nodes. Then they are 0.
 var (
 	maxProcessorCount int
-	// unmappedHeap is the address at which the heap will grow, until PrefaultHeap takes it.
-	unmappedHeap atomic.Uintptr
+	// hugeHeapAddress is where the heap will grow.
+	hugeHeapAddress uintptr
 )
+
+// prefaultedSize is the part of the heap that PrefaultHeap has begun to map.
+var prefaultedSize atomic.Int64
 
 // GetMaxProcessorCount returns the most processors that RequestProcessors can provide.
 func GetMaxProcessorCount() int { return cmp.Or(maxProcessorCount, runtime.GOMAXPROCS(0)) }
@@ -51,11 +57,14 @@ func GetProcessTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// PrefaultHeap maps, once and in the background, the memory that a gateway's first seconds under load would otherwise fault in
-// within its loops. See journal/gateway-loops.md.
-func PrefaultHeap() {
-	if address := unmappedHeap.Swap(0); address != 0 {
-		go offheap.PopulatePages(address, int(prefaultedHeapSize))
+// PrefaultHeap maps, in the background, the memory that a gateway whose cache has cachedBytes would soon fault in within
+// its loops. See journal/gateway-loops.md.
+func PrefaultHeap(cachedBytes int) {
+	// The heap grows to twice its live data.
+	growth := 2 * cluster.ByteSize(cachedBytes) / prefaultStepSize * prefaultStepSize
+	size := int64(min(minPrefaultedSize+growth, hugeHeapSize))
+	if previous := prefaultedSize.Load(); hugeHeapAddress != 0 && size > previous && prefaultedSize.CompareAndSwap(previous, size) {
+		go offheap.PopulatePages(hugeHeapAddress+uintptr(previous), int(size-previous))
 	}
 }
 
@@ -73,7 +82,7 @@ func TuneRuntime(config *cluster.Config, spec *cluster.Node) {
 			// The heap reuses these addresses first. In small pages, most cached bodies cost a TLB miss.
 			heap := make([]byte, hugeHeapSize)
 			offheap.AdviseHugePages(heap)
-			unmappedHeap.Store(uintptr(unsafe.Pointer(unsafe.SliceData(heap))))
+			hugeHeapAddress = uintptr(unsafe.Pointer(unsafe.SliceData(heap)))
 			runtime.GC()
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -80,6 +81,7 @@ func computeVectorFieldSize(dimension int) int {
 func appendVectorField(buffer []byte, values []float32) []byte {
 	buffer = protowire.AppendTag(buffer, fieldnumber.StoredDocumentVector, protowire.BytesType)
 	buffer = protowire.AppendVarint(buffer, uint64(len(values)*float32Bytes))
+	buffer = slices.Grow(buffer, len(values)*float32Bytes)
 	for _, value := range values {
 		buffer = binary.LittleEndian.AppendUint32(buffer, math.Float32bits(value))
 	}

@@ -110,6 +110,8 @@ type scanner struct {
 	tasks     []kernel.ScanTask
 	codes     []int16
 	survivors []kernel.Survivor
+	maxima    [kernel.MaximaPadding]int16
+	blockCaps [kernel.BlockRows]int16
 }
 
 // setQuery takes the coordinates of a direction.
@@ -170,7 +172,7 @@ func padCaps(caps []int16) []int16 {
 // findHighCap returns a valid cap that at least minCount of caps reach, and usually four times as many, or else
 // lowestCap. minCount is a power of two up to kernel.MaximaPadding, and len(caps) is padded.
 func (s *scanner) findHighCap(caps []int16, minCount int) int16 {
-	var maxima [kernel.MaximaPadding]int16
+	maxima := &s.maxima
 	s.kernels.FoldMaxima(maxima[:], caps)
 	for index, maximum := range maxima {
 		maxima[index&(minCount-1)] = max(maxima[index&(minCount-1)], maximum)
@@ -198,9 +200,8 @@ func (s *scanner) findEntryCap(table *listTable, list, row uint32, task kernel.S
 	}
 	for index, member := range s.tasks {
 		if slot := slices.Index(member.Block.GetRows()[:member.SlotCount], row); slot >= 0 {
-			var caps [kernel.BlockRows]int16
-			s.kernels.ScanEntries(s.tasks[index:index+1], s.tables, int16(s.sumGain), caps[:])
-			return caps[slot], len(s.tasks)
+			s.kernels.ScanEntries(s.tasks[index:index+1], s.tables, int16(s.sumGain), s.blockCaps[:])
+			return s.blockCaps[slot], len(s.tasks)
 		}
 	}
 	panic("capped: a list lacks the entry of its row")

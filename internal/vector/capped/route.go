@@ -175,7 +175,7 @@ func (r *route) begin(minCount int) {
 	r.rankGroups()
 	r.tasks = r.tasks[:0]
 	r.scanGroups(noCap, noCap)
-	var maxima [kernel.MaximaPadding]int16
+	maxima := &r.scanner.maxima
 	r.scanner.kernels.FoldMaxima(maxima[:], r.caps)
 	highestCap := max(int32(slices.Max(maxima[:])), r.meanScore)
 	r.levelStep = max((highestCap-r.meanScore)/levelCount, minLevelStep)

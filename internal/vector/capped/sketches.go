@@ -45,6 +45,8 @@ type sketchQuery struct {
 	// The remaining fields are scratch memory.
 	sketches  []*uint64
 	distances []kernel.RowDistance
+	loneRow   [1]uint32
+	loneCap   [1]int16
 }
 
 // setQuery takes a scanner that has the query.
@@ -99,6 +101,7 @@ func (s *searcher) limitCap(row uint32, entryCap int16) int16 {
 	if s.query.Matches == nil {
 		return entryCap
 	}
-	var sketchCap [1]int16
-	return min(entryCap, s.appendSketchCaps(sketchCap[:0], []uint32{row})[0])
+	q := &s.sketchQuery
+	q.loneRow[0] = row
+	return min(entryCap, s.appendSketchCaps(q.loneCap[:0], q.loneRow[:])[0])
 }
