@@ -44,3 +44,6 @@ K1782 widens K1722: an empty table that is attached by a later transaction now a
 
 **Tests:** `TestDocumentedHeartbeatShowsTheDDLThatChangesItems` runs the manual's query in PostgreSQL. `TestRandomChangesAndFaults` renames a label, advances the slot and replaces a column under the real connector.
 `slot_test.go` and `catalog_columns_test.go` have the cases of the state machine.
+
+Seeds 2001 to 2050 of `TestRandomChangesAndFaults` passed, with 600 steps and 141,070 compared reads. Each of the 138 steps that must stop capture did, and the 351 cuts and 38 restarts of the connector gave no false
+stop for the slot. One stop was K1610's, after a resumed transaction. The reproduction of K1721 was adapted to take its query from the manual, because it had an earlier one. Its read is now refused.
