@@ -42,7 +42,7 @@ STEPS = {
     "restore": ["wait 45s"],
 }
 # A host spreads the first backups of its shards over this interval, if it backs up 1 GiB or more.
-CHECKPOINT_INTERVALS = {"backup": "3m", "restore": "90s"}
+CHECKPOINT_INTERVALS = {"backup": "1m", "restore": "90s"}
 
 
 def wait_until(get_result: Callable[[], Any]) -> Any:
@@ -145,6 +145,8 @@ def measure_repair(binaries: Path, mode: str, directory: Path) -> None:
     if mode == "backup":
         full_backup = "wrote backup.* parent_generation=0"
         times = [period for log in logs for period in find_log_times(log, full_backup, load_time + 8)]
+        if not times:
+            sys.exit("no full backup was written after the initial load")
         byte_count = graph_bytes * len(times) // GRAPH_SHARD_COUNT
         seconds = sum(end - start for start, end in times)
     else:
