@@ -3,7 +3,6 @@ package capped
 import (
 	"math"
 	"math/bits"
-	"slices"
 
 	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/vector/kernel"
@@ -70,38 +69,12 @@ func (s *searcher) computeBound(row uint32, estimate float32) int16 {
 	return saturateInt16(float64(estimate+s.computeEstimateError(row))*capUnit + 1)
 }
 
-// selectMatchingSlots sets s.slots and s.rows to the entries of s.roundTasks that match. It reads one cache line of
-// each block.
-func (s *searcher) selectMatchingSlots() {
-	const lookahead = 24
-	tasks := s.roundTasks
-	for _, task := range tasks[:min(lookahead, len(tasks))] {
-		task.Block.PrefetchRows()
-	}
-	matches := s.query.Matches
-	s.slots = s.slots[:0]
-	s.rows = s.rows[:0]
-	for index := range tasks {
-		tasks[min(index+lookahead, len(tasks)-1)].Block.PrefetchRows()
-		rows := tasks[index].Block.GetRows()[:tasks[index].SlotCount]
-		mask := 0
-		for _, row := range slices.Backward(rows) {
-			mask = 2*mask + matches.getBit(row)
-		}
-		for ; mask != 0; mask &= mask - 1 {
-			slot := bits.TrailingZeros(uint(mask))
-			s.slots = append(s.slots, uint32(index*kernel.BlockRows+slot))
-			s.rows = append(s.rows, rows[slot])
-		}
-	}
-}
-
 // tryScanSparseRound adds the finalists of s.roundTasks and reports true, unless many of their entries match. It
 // reads the sketches and codes of the matches first, and so the signs of only the few blocks with a good one.
 //
 // A row leaves the matches once none of its other entries can change the result.
 func (s *searcher) tryScanSparseRound() bool {
-	s.selectMatchingSlots()
+	s.slots, s.rows = s.scanner.kernels.SelectMembers(s.roundTasks, s.query.Matches, s.slots, s.rows)
 	if len(s.rows) > matchesPerBlockScan*len(s.roundTasks) {
 		return false
 	}

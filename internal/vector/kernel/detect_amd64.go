@@ -19,7 +19,7 @@ func detectAcceleratedSets() []*Set {
 		selectClusters: selectClustersAVX2, listGroups: listGroupsAVX2, screenSketches: screenSketchesAVX2,
 		prefetchList: prefetchListAMD64, widen: widenAVX2, quantize: quantizeAVX2, subtractCenter: subtractCenterAVX2, dotExact: dotExactAVX2,
 		multiplyCodes: multiplyCodesAVX2, scanEntries: scanEntriesAVX2, measureDistances: measureDistancesAVX2,
-		intersectClauses: intersectClausesAVX2, listSetBits: listSetBitsPortable,
+		intersectClauses: intersectClausesAVX2, listSetBits: listSetBitsPortable, selectMembers: selectMembersPortable,
 	}
 	if !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW || !cpu.X86.HasAVX512VL || !cpu.X86.HasAVX512DQ || !cpu.X86.HasAVX512CD || !cpu.X86.HasAVX512VNNI {
 		return []*Set{&avx2}
@@ -32,6 +32,7 @@ func detectAcceleratedSets() []*Set {
 	vnni.multiplyCodes = multiplyCodesAVX512
 	vnni.scanEntries = scanEntriesAVX512
 	vnni.listSetBits = listSetBitsAVX512
+	vnni.selectMembers = selectMembersAVX512
 	vnni.maxTileSum = math.MaxInt32
 	vnni.scoreTiles = []tileKernel{scoreTiles1VNNI, scoreTiles2VNNI, scoreTiles3VNNI, scoreTiles4VNNI, scoreTiles5VNNI, scoreTiles6VNNI, scoreTiles7VNNI, scoreTiles8VNNI}
 	return []*Set{&vnni, &avx2}

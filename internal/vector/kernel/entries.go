@@ -2,6 +2,8 @@ package kernel
 
 import (
 	"encoding/binary"
+	"math/bits"
+	"slices"
 	"unsafe"
 )
 
@@ -16,9 +18,10 @@ const (
 	// EntryBlockHeaderBytes is the size of an EntryBlock without its signs.
 	EntryBlockHeaderBytes = int(unsafe.Sizeof(EntryBlock{}))
 
-	// codeLookaheadRows and scanLookaheadTasks are prefetch distances. The assembly kernels repeat them.
-	codeLookaheadRows  = 8
-	scanLookaheadTasks = 4
+	// These are prefetch distances. The assembly kernels repeat them.
+	codeLookaheadRows    = 8
+	scanLookaheadTasks   = 4
+	memberLookaheadTasks = 24
 )
 
 // CodeProducts are the dot products of a row with a query and with itself.
@@ -150,4 +153,44 @@ func scanEntriesPortable(tasks *byte, count int, tables *byte, width int, sumGai
 			results[index][slot] = min(estimate, task.Cap)
 		}
 	}
+}
+
+// SelectMembers returns the slots in use of tasks whose rows have a set bit in members, and those rows. The number of a
+// slot is BlockRows times the index of its task, plus its own. The last word of members is 0, and stands for all higher
+// rows too. It reads one cache line of each block, and reuses the memory of slots and rows and the spare capacity of tasks.
+func (s *Set) SelectMembers(tasks []ScanTask, members []uint64, slots, rows []uint32) (_, _ []uint32) {
+	count := len(tasks)
+	if count == 0 {
+		return slots[:0], rows[:0]
+	}
+	for _, task := range tasks[:min(count, memberLookaheadTasks)] {
+		task.Block.PrefetchRows()
+	}
+	for range memberLookaheadTasks {
+		tasks = append(tasks, tasks[count-1])
+	}
+	slots = slices.Grow(slots[:0], count*BlockRows)[:1]
+	rows = slices.Grow(rows[:0], count*BlockRows)[:1]
+	memberCount := s.selectMembers((*byte)(unsafe.Pointer(&tasks[0])), count, &members[0], len(members), &slots[0], &rows[0])
+	return slots[:memberCount], rows[:memberCount]
+}
+
+func selectMembersPortable(tasks *byte, count int, members *uint64, wordCount int, slots, rows *uint32) (memberCount int) {
+	all := unsafe.Slice((*ScanTask)(unsafe.Pointer(tasks)), count+memberLookaheadTasks)
+	words := unsafe.Slice(members, wordCount)
+	selectedSlots, selectedRows := unsafe.Slice(slots, count*BlockRows), unsafe.Slice(rows, count*BlockRows)
+	for index, task := range all[:count] {
+		all[index+memberLookaheadTasks].Block.PrefetchRows()
+		blockRows := task.Block.GetRows()[:task.SlotCount]
+		var mask uint64
+		for _, row := range slices.Backward(blockRows) {
+			mask = 2*mask + words[min(int(row/64), wordCount-1)]>>(row%64)&1
+		}
+		for ; mask != 0; mask &= mask - 1 {
+			slot := bits.TrailingZeros64(mask)
+			selectedSlots[memberCount], selectedRows[memberCount] = uint32(index*BlockRows+slot), blockRows[slot]
+			memberCount++
+		}
+	}
+	return memberCount
 }

@@ -100,3 +100,27 @@ func TestSelectHighestKeysAcceptsRepeats(t *testing.T) {
 		require.ElementsMatch(t, sorted[len(keys)-count:], keys[:count])
 	}
 }
+
+func TestSelectMembersSkipsUnusedSlotsAndHigherRows(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	members := []uint64{random.Uint64(), random.Uint64(), ^uint64(0), 0}
+	var tasks []ScanTask
+	var expectedSlots, expectedRows []uint32
+	for index := range 100 {
+		task := ScanTask{Block: new(EntryBlock), SlotCount: int16(1 + index%BlockRows)}
+		for slot := range BlockRows {
+			row := random.Uint32N(300) << (20 * (random.IntN(8) / 7))
+			task.Block.Rows[slot] = row
+			if slot < int(task.SlotCount) && row < 256 && members[row/64]>>(row%64)&1 == 1 {
+				expectedSlots = append(expectedSlots, uint32(index*BlockRows+slot))
+				expectedRows = append(expectedRows, row)
+			}
+		}
+		tasks = append(tasks, task)
+	}
+	for _, set := range Supported() {
+		slots, rows := set.SelectMembers(tasks, members, nil, nil)
+		require.Equal(t, expectedSlots, slots, set.Name)
+		require.Equal(t, expectedRows, rows, set.Name)
+	}
+}

@@ -71,6 +71,7 @@ type Set struct {
 	measureDistances func(rows **uint64, count int, planes *uint64, wordCount int, results *uint64)
 	intersectClauses func(result *uint64, wordCount int, terms *byte, termCount int)
 	listSetBits      func(chunk *uint64, firstIndex uint32, indexes *uint32) int
+	selectMembers    func(tasks *byte, count int, members *uint64, wordCount int, slots, rows *uint32) int
 }
 
 // Supported returns the sets that this CPU can run, the fastest first.

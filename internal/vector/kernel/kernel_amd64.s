@@ -5645,6 +5645,59 @@ bits:
 	MOVQ        SI, ret+24(FP)
 	RET
 
+// func selectMembersAVX512(tasks *byte, count int, members *uint64, wordCount int, slots *uint32, rows *uint32) int
+// Requires: AVX, AVX512F, BMI2, MMX+, POPCNT
+TEXT ·selectMembersAVX512(SB), NOSPLIT, $0-56
+	MOVQ         tasks+0(FP), AX
+	MOVQ         count+8(FP), CX
+	MOVQ         members+16(FP), DX
+	MOVQ         wordCount+24(FP), BX
+	MOVQ         slots+32(FP), SI
+	MOVQ         rows+40(FP), DI
+	MOVQ         $0x0706050403020100, R8
+	VMOVQ        R8, X0
+	MOVQ         $0x0f0e0d0c0b0a0908, R8
+	VPINSRQ      $0x01, R8, X0, X0
+	VPMOVZXBD    X0, Z0
+	MOVL         $0x00000010, R8
+	VPBROADCASTD R8, Z1
+	VPSRLD       $0x04, Z1, Z3
+
+	// lastIndex is that of the last 32 bits of members.
+	LEAQ         -1(BX)(BX*1), R8
+	VPBROADCASTD R8, Z2
+	XORQ         BX, BX
+
+block:
+	MOVQ        384(AX), R8
+	PREFETCHT0  64(R8)
+	MOVQ        (AX), R8
+	VMOVDQU32   64(R8), Z4
+	MOVWLZX     14(AX), R8
+	MOVL        $0x0000ffff, R9
+	BZHIL       R8, R9, R9
+	KMOVW       R9, K1
+	VPSRLD      $0x05, Z4, Z5
+	VPMINUD     Z2, Z5, Z5
+	VPXORD      Z6, Z6, Z6
+	VPGATHERDD  (DX)(Z5*4), K1, Z6
+	VPRORVD     Z4, Z6, Z6
+	VPTESTMD    Z3, Z6, K1
+	VPCOMPRESSD Z0, K1, Z5
+	VMOVDQU32   Z5, (SI)(BX*4)
+	VPCOMPRESSD Z4, K1, Z4
+	VMOVDQU32   Z4, (DI)(BX*4)
+	KMOVW       K1, R8
+	POPCNTL     R8, R8
+	ADDQ        R8, BX
+	VPADDD      Z1, Z0, Z0
+	ADDQ        $0x00000010, AX
+	DECQ        CX
+	JG          block
+	VZEROUPPER
+	MOVQ        BX, ret+48(FP)
+	RET
+
 // func transformAVX2(values *float32, weights *float32, length int)
 // Requires: AVX
 TEXT ·transformAVX2(SB), NOSPLIT, $0-24

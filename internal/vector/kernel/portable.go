@@ -29,7 +29,7 @@ func newPortableSet(products dotProducts) *Set {
 		scoreRows: products.scoreRows, scorePanel: products.scorePanel, projectRows: products.projectRows, quantizeAlignments: quantizeAlignmentsPortable,
 		selectClusters: selectClustersPortable, listGroups: listGroupsPortable, screenSketches: screenSketchesPortable,
 		prefetchList: func(*byte, int, *uint32, int) {}, widen: widenPortable, quantize: quantizePortable, subtractCenter: subtractCenterPortable, dotExact: dotExactPortable,
-		multiplyCodes: multiplyCodesPortable, scanEntries: scanEntriesPortable,
+		multiplyCodes: multiplyCodesPortable, scanEntries: scanEntriesPortable, selectMembers: selectMembersPortable,
 		measureDistances: measureDistancesPortable, intersectClauses: intersectClausesPortable, listSetBits: listSetBitsPortable,
 	}
 }

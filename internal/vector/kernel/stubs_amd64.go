@@ -123,6 +123,9 @@ func intersectClausesAVX2(result *uint64, wordCount int, terms *byte, termCount 
 func listSetBitsAVX512(chunk *uint64, firstIndex uint32, indexes *uint32) int
 
 //go:noescape
+func selectMembersAVX512(tasks *byte, count int, members *uint64, wordCount int, slots *uint32, rows *uint32) int
+
+//go:noescape
 func transformAVX2(values *float32, weights *float32, length int)
 
 func runPeakVNNI(iterationCount int)

@@ -10,6 +10,7 @@ import (
 const (
 	codeLookaheadRows     = 8
 	scanLookaheadTasks    = 4
+	memberLookaheadTasks  = 24
 	scanTaskBytes         = 16
 	entryBlockHeaderBytes = 128
 )
@@ -154,5 +155,58 @@ func generateScanEntries(name string, newRegister func() VecVirtual, and func(..
 	DECQ(count)
 	JG(LabelRef("block"))
 	VZEROUPPER()
+	RET()
+}
+
+// generateSelectMembers emits a kernel that gathers the bits of one block per iteration, and prefetches a later one.
+func generateSelectMembers() {
+	const rowsOffset, slotCountOffset, blockRows = 64, 14, 16
+	declareFunction("selectMembersAVX512", "func(tasks *byte, count int, members *uint64, wordCount int, slots, rows *uint32) int")
+	tasks, count, members := loadParameter("tasks"), loadParameter("count"), loadParameter("members")
+	wordCount, slots, rows := loadParameter("wordCount"), loadParameter("slots"), loadParameter("rows")
+	scratch, block, memberCount := GP64(), GP64(), GP64()
+	slotNumbers, slotStep, lastIndex, one := ZMM(), ZMM(), ZMM(), ZMM()
+	MOVQ(U64(0x0706050403020100), scratch)
+	VMOVQ(scratch, slotNumbers.AsX())
+	MOVQ(U64(0x0f0e0d0c0b0a0908), scratch)
+	VPINSRQ(U8(1), scratch, slotNumbers.AsX(), slotNumbers.AsX())
+	VPMOVZXBD(slotNumbers.AsX(), slotNumbers)
+	MOVL(U32(blockRows), scratch.As32())
+	VPBROADCASTD(scratch.As32(), slotStep)
+	VPSRLD(U8(4), slotStep, one)
+	Comment("lastIndex is that of the last 32 bits of members.")
+	LEAQ(Mem{Base: wordCount, Index: wordCount, Scale: 1, Disp: -1}, scratch)
+	VPBROADCASTD(scratch.As32(), lastIndex)
+	XORQ(memberCount, memberCount)
+	blockRowNumbers, indexes, words, usedMask, isSelected := ZMM(), ZMM(), ZMM(), GP32(), K()
+
+	Label("block")
+	MOVQ(Mem{Base: tasks, Disp: scanTaskBytes * memberLookaheadTasks}, block)
+	PREFETCHT0(Mem{Base: block, Disp: rowsOffset})
+	MOVQ(Mem{Base: tasks}, block)
+	VMOVDQU32(Mem{Base: block, Disp: rowsOffset}, blockRowNumbers)
+	MOVWLZX(Mem{Base: tasks, Disp: slotCountOffset}, scratch.As32())
+	MOVL(U32(1<<blockRows-1), usedMask)
+	BZHIL(scratch.As32(), usedMask, usedMask)
+	KMOVW(usedMask, isSelected)
+	VPSRLD(U8(5), blockRowNumbers, indexes)
+	VPMINUD(lastIndex, indexes, indexes)
+	VPXORD(words, words, words)
+	VPGATHERDD(Mem{Base: members, Index: indexes, Scale: 4}, isSelected, words)
+	VPRORVD(blockRowNumbers, words, words)
+	VPTESTMD(one, words, isSelected)
+	VPCOMPRESSD(slotNumbers, isSelected, indexes)
+	VMOVDQU32(indexes, Mem{Base: slots, Index: memberCount, Scale: 4})
+	VPCOMPRESSD(blockRowNumbers, isSelected, blockRowNumbers)
+	VMOVDQU32(blockRowNumbers, Mem{Base: rows, Index: memberCount, Scale: 4})
+	KMOVW(isSelected, scratch.As32())
+	POPCNTL(scratch.As32(), scratch.As32())
+	ADDQ(scratch, memberCount)
+	VPADDD(slotStep, slotNumbers, slotNumbers)
+	ADDQ(U32(scanTaskBytes), tasks)
+	DECQ(count)
+	JG(LabelRef("block"))
+	VZEROUPPER()
+	Store(memberCount, ReturnIndex(0))
 	RET()
 }

@@ -49,6 +49,7 @@ func main() {
 	generateMeasureDistances()
 	generateIntersectClauses()
 	generateListSetBits()
+	generateSelectMembers()
 	generateTransform()
 	generatePeak()
 	Generate()
