@@ -330,6 +330,11 @@ func TestLoadKeepsWhatIsWrittenWhileItWaits(t *testing.T) {
 					}
 				})
 				require.NoError(e.T, err)
+				// The load needs no leader of partition 1, so an append may still go to the killed one.
+				e.WaitUntil(simulation.RecoveryTimeout, func(ctx context.Context) error {
+					_, err := e.Client.Append(ctx, &genpinv1.Event{Change: &genpinv1.Event_DeleteNode{DeleteNode: &genpinv1.DeleteNode{Id: "absent"}}})
+					return err
+				})
 				e.appendEvents(`{"delete_node": {"id": "absent"}}`)
 				e.requireTexts("0", "live")
 				for _, id := range []string{"1", "2"} {
