@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -23,14 +24,16 @@ import (
 // An empty node of outbox set 0 whose backup location is not mounted looks like a node of a new cluster. If its set has
 // grown since the cluster file was written, it would found a second cluster. Two rules oppose that:
 //
-//   - It founds none until every other disk of its file is known to have no newer view (waitForFileDisks).
+//   - It founds none until every other disk of its file is known to be unused (waitForFileDisks).
 //   - If those disks were lost too, it leaves its history as soon as it learns of the first one (supersedeHistory).
 
 const (
-	// emptyFileName exists from the creation of a directory of set 0 until its node has observed a history.
+	// emptyFileName exists from the creation of a data directory until its node has observed a history.
 	emptyFileName       = "empty"
 	foundingLogInterval = 10 * time.Second
 )
+
+var errDiskUsed = errors.New("its data directory belongs to a cluster that exists; empty it if that is a previous one with this cluster_id")
 
 func (n *Node) getEmptyFilePath() string {
 	return n.FS.PathJoin(n.Config.GetNodeDirectory(n.Spec), emptyFileName)
@@ -38,7 +41,7 @@ func (n *Node) getEmptyFilePath() string {
 
 // recordEmptyDirectory must precede the creation of n.Directory.
 func (n *Node) recordEmptyDirectory() error {
-	if _, err := n.FS.Stat(n.Directory); !n.isInOutboxSetZero() || !errors.Is(err, fs.ErrNotExist) {
+	if _, err := n.FS.Stat(n.Directory); !errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	return wal.WriteFile(n.FS, n.getEmptyFilePath(), nil)
@@ -51,14 +54,23 @@ func (n *Node) removeEmptyFile() {
 	}
 }
 
+func (n *Node) removeEmptyFileAtFirstHistory(ctx context.Context) {
+	for n.mayFoundCluster() {
+		if wait.Sleep(ctx, confirmationInterval) != nil {
+			return
+		}
+	}
+	n.removeEmptyFile()
+}
+
 // mayFoundCluster reports whether this node has observed no history since its directory was created.
 func (n *Node) mayFoundCluster() bool {
 	_, err := n.FS.Stat(n.getEmptyFilePath())
 	return !errors.Is(err, fs.ErrNotExist) && n.observedHistoryID.Load() == 0
 }
 
-// waitForFileDisks returns once every other node of the cluster file that has a disk has passed checkFileNode,
-// mayFoundCluster no longer holds, or ctx has ended.
+// waitForFileDisks returns once every other node of the cluster file that has a disk has answered and this node
+// cannot found a second cluster, mayFoundCluster no longer holds, or ctx has ended.
 func (n *Node) waitForFileDisks(ctx context.Context) {
 	pending := slices.DeleteFunc(n.Config.ListNodes(), func(spec *cluster.Node) bool {
 		return spec.Name == n.Name || spec.Role == cluster.RoleGateway
@@ -67,6 +79,14 @@ func (n *Node) waitForFileDisks(ctx context.Context) {
 	for start := time.Now(); n.mayFoundCluster() && ctx.Err() == nil; _ = wait.Sleep(ctx, confirmationInterval) {
 		errs := n.checkFileNodes(ctx, pending)
 		if pending = slices.DeleteFunc(pending, func(spec *cluster.Node) bool { return errs[spec.Name] == nil }); len(pending) == 0 {
+			// After a crash, the others must not take the cluster that this node is founding for an earlier one.
+			n.removeEmptyFile()
+			return
+		}
+		// Its set founds nothing if a peer has a log, or if it is known to have changed.
+		isUnanswered := func(spec *cluster.Node) bool { return !errors.Is(errs[spec.Name], errDiskUsed) }
+		isPeer := func(spec *cluster.Node) bool { return spec.Role == cluster.RoleOutbox && spec.Set == 0 }
+		if !slices.ContainsFunc(pending, isUnanswered) && (slices.ContainsFunc(pending, isPeer) || !n.GetOwnView().IsInitial()) {
 			return
 		}
 		if time.Since(start) >= memberCallTimeout {
@@ -97,7 +117,8 @@ func (n *Node) checkFileNodes(ctx context.Context, specs []*cluster.Node) map[st
 	return errs
 }
 
-// checkFileNode returns nil if the named node has no view that this one lacks. It adopts those of a node that has observed a history.
+// checkFileNode returns nil if the named node has an unused disk, and errDiskUsed if it has another but no view that this
+// one lacks. It adopts the views of a node that has observed a history.
 func (n *Node) checkFileNode(ctx context.Context, name string) error {
 	service, err := n.dialMembership(name)
 	if err != nil {
@@ -110,9 +131,11 @@ func (n *Node) checkFileNode(ctx context.Context, name string) error {
 	case err != nil:
 		return err
 	case response.HistoryId != 0:
-		return n.mergeViews(response.Newer)
+		return cmp.Or(n.mergeViews(response.Newer), errDiskUsed)
 	case len(response.Newer.GetViews()) > 0:
 		return errors.New("its data directory has changed members; empty it if it belongs to a previous cluster with this cluster_id")
+	case response.IsDiskUsed:
+		return errDiskUsed
 	}
 	return nil
 }

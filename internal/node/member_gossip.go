@@ -152,6 +152,7 @@ func (n *Node) maintainViews(ctx context.Context) {
 	defer tasks.Wait()
 	if n.Directory != "" {
 		tasks.Go(func() { n.storeViews(ctx) })
+		tasks.Go(func() { n.removeEmptyFileAtFirstHistory(ctx) })
 	}
 	if n.viewRecord != nil && n.isInOutboxSetZero() {
 		tasks.Go(func() { n.recordViews(ctx) })

@@ -68,14 +68,9 @@ func (n *Node) confirmByRecord(ctx context.Context) error {
 
 // recordViews keeps the views in the backup location, until ctx ends.
 func (n *Node) recordViews(ctx context.Context) {
-	hasEmptyFile := true
 	for failureCount := 0; ctx.Err() == nil; {
 		members, changed := n.WatchMembers()
 		interval := confirmationInterval
-		if hasEmptyFile && n.observedHistoryID.Load() != 0 {
-			hasEmptyFile = false
-			n.removeEmptyFile()
-		}
 		if historyID := cmp.Or(members.GetHistoryID(), n.observedHistoryID.Load()); historyID != 0 {
 			err := n.writeRecordedViews(ctx, historyID, members)
 			if failureCount++; err == nil {

@@ -77,7 +77,7 @@ func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb
 	}
 	return &membershippb.ExchangeViewsResponse{
 		HistoryId: s.node.observedHistoryID.Load(), Versions: members.ListVersions(), Newer: members.EncodeNewerViews(request.Versions),
-		AreViewsUnconfirmed: !areViewsConfirmed,
+		AreViewsUnconfirmed: !areViewsConfirmed, IsDiskUsed: !s.node.mayFoundCluster(),
 	}, nil
 }
 

@@ -284,12 +284,15 @@ func growFirstMachine(c *lostMemberCluster) []string {
 
 func TestEmptyFounderWaitsForEveryDiskOfItsFile(t *testing.T) {
 	t.Parallel()
-	for _, hostFault := range []string{"stopped", "silent", "restarted"} {
+	for _, hostFault := range []string{"stopped", "silent", "restarted", "absent during the growth"} {
 		t.Run(hostFault, func(t *testing.T) {
 			runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
-				joined := growFirstMachine(c)
 				hosts := c.ListNodes("store")
 				lastHost := hosts[0]
+				c.requireService()
+				time.Sleep(time.Second)
+				diskBeforeGrowth := c.CopyDisk(lastHost)
+				joined := growFirstMachine(c)
 				founders := slices.Concat(listIndexed(0), c.ListNodes("gateway"), hosts[1:])
 				c.CutPower(founders...)
 				c.EraseDisks(slices.Concat(listIndexed(0), hosts[1:])...)
@@ -303,6 +306,10 @@ func TestEmptyFounderWaitsForEveryDiskOfItsFile(t *testing.T) {
 					c.Isolate(lastHost)
 				case "restarted":
 					c.CutPower(lastHost)
+					c.Start(lastHost)
+				default:
+					c.CutPower(lastHost)
+					c.SwapDisk(lastHost, diskBeforeGrowth)
 					c.Start(lastHost)
 				}
 				electionCount := strings.Count(c.ReadLog("outbox-0"), "elected leader")

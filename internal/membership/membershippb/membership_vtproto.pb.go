@@ -349,6 +349,16 @@ func (m *ExchangeViewsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiskUsed {
+		i--
+		if m.IsDiskUsed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.AreViewsUnconfirmed {
 		i--
 		if m.AreViewsUnconfirmed {
@@ -734,6 +744,9 @@ func (m *ExchangeViewsResponse) SizeVT() (n int) {
 		n += 9
 	}
 	if m.AreViewsUnconfirmed {
+		n += 2
+	}
+	if m.IsDiskUsed {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1783,6 +1796,26 @@ func (m *ExchangeViewsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AreViewsUnconfirmed = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskUsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskUsed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3216,6 +3249,26 @@ func (m *ExchangeViewsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AreViewsUnconfirmed = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskUsed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskUsed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

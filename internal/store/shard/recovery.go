@@ -103,7 +103,7 @@ func (s *Shard) loadAndFollow(ctx context.Context) error {
 		}
 	}
 	if state.Generation == 0 && s.GetView().Lifetime == nil {
-		s.waitForHistory(ctx)
+		waitForDirective(ctx, func() bool { return s.directive.Load().HistoryId != 0 })
 		_, err := s.restoreData(ctx, state)
 		if ctx.Err() != nil {
 			return ctx.Err()
@@ -156,10 +156,11 @@ func (s *Shard) loadData(ctx context.Context) (*genpinv1.ReplicaState, error) {
 	return state, nil
 }
 
-func (s *Shard) waitForHistory(ctx context.Context) {
+// waitForDirective waits at most historyTimeout.
+func waitForDirective(ctx context.Context, hasArrived func() bool) {
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()
-	for s.directive.Load().HistoryId == 0 && ctx.Err() == nil {
+	for !hasArrived() && ctx.Err() == nil {
 		_ = wait.Sleep(ctx, historyPollInterval)
 	}
 }
@@ -237,8 +238,10 @@ func (s *Shard) trySources(ctx context.Context, state *genpinv1.ReplicaState) (i
 			return false
 		}
 		defer repository.Close()
-		head := s.GetDirective(request.HistoryId).GetVerifiedHeadGeneration()
-		return slices.ContainsFunc(orderBackups(backups, state.Generation, head), func(candidate backup.Backup) bool {
+		getHead := func() uint64 { return s.GetDirective(request.HistoryId).GetVerifiedHeadGeneration() }
+		return slices.ContainsFunc(orderBackups(backups, state.Generation, getHead()), func(candidate backup.Backup) bool {
+			// The coordinator learns of a new epoch a moment after it has begun. Only then does its lineage judge candidate.
+			waitForDirective(ctx, func() bool { return getHead() >= candidate.Generation })
 			return trySource("backup", fmt.Sprint(candidate.Generation), storageTimeout, func(ctx context.Context, _ func()) (io.ReadCloser, error) {
 				return repository.OpenBackup(ctx, candidate)
 			})

@@ -1,0 +1,27 @@
+# K1800 and K1801: what the fix of K1742 had left
+
+**Found by** a tester (a model), on real processes.
+
+## K1800: a used disk let an empty founder begin
+
+**How it showed.** Both groups grew while the hosts were down. The first machine returned with empty outbox and coordinator directories, intact hosts, and no mount. It founded a second history, and lost 57 of 57 acknowledged writes.
+
+**Cause.** The founder asked only whether a node had a newer view. A disk from before the growth has none, but proves that the cluster is not new.
+
+**Fix.** Every data directory now has the file `empty` until its node has seen a history, and `ExchangeViews` reports its absence. A founder that hears of a used disk goes on only if it cannot found: a peer of its set has a used disk too,
+or it knows that its set has changed. Otherwise it waits for the mount. It removes its own file before it founds, so that after a crash it does not take its own cluster for an earlier one.
+
+**Cost.** A cluster that has lost its whole outbox and its backup location no longer begins a history beside its old hosts, which would have refused it.
+
+**Test.** `TestEmptyFounderWaitsForEveryDiskOfItsFile/absent_during_the_growth`. The tester's script now has no write acknowledged.
+
+## K1801: a second cluster goes on answering reads (open)
+
+**How it shows.** It needs the case of K1742 that no system can know, and coordinators that have never changed. The second cluster's outbox stops. Its coordinator, hosts and gateway pass `/healthz`, and a default read
+succeeds without the first cluster's data, with a growing staleness and a blocker.
+
+**Cause.** A node leaves its history only for a changed view of its own group, under which its logs are foreign. These coordinators have none.
+
+**Not tried.** A coordinator could store that outbox set 0 has a changed view of another history, and refuse to confirm from then on.
+
+**Test.** `test/knownissues/run K1801`.
