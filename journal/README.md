@@ -136,6 +136,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [The carrier's load on real machines](results-carrier.md), and [what binds at 1,000](a-thousand-machines.md)
 - [All figures at `d64f3d93`](results-d64f3d93.md)
 - [Where the time goes on one machine](where-the-time-goes-one-machine.md)
+- [The peak on real embeddings, and reads during repairs](limits-at-the-peak.md)
 - Results of `8aafbad`, run by run: [one machine](results-one-machine.md), [many machines](results-many-machines.md), [search](results-search.md),
   [other workloads](results-workloads.md), [capture](results-capture.md), [faults](results-faults.md), [sizing](results-sizing.md)
 - [Baseline](baseline.md)
