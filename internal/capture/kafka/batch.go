@@ -2,9 +2,11 @@ package kafka
 
 import (
 	"context"
+	"fmt"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/capture"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 // Units are submitted together up to these sizes, which are below those at which the writer stages a transaction.
@@ -75,6 +77,11 @@ func (b *batch) submitWholeUnits(ctx context.Context) error {
 	if !b.hasWholeUnit {
 		return nil
 	}
+	encoded := b.encodeCheckpoint()
+	if len(encoded) > limits.MaxSourceCheckpointBytes {
+		return fmt.Errorf("the mapping needs a source checkpoint of %d bytes, expected at most %d; divide it between two captures%s",
+			len(encoded), limits.MaxSourceCheckpointBytes, startOverRemedy)
+	}
 	if err := b.writer.AddEvents(ctx, b.events[:b.wholeCount]...); err != nil {
 		return err
 	}
@@ -82,5 +89,5 @@ func (b *batch) submitWholeUnits(ctx context.Context) error {
 	b.wholeCount = 0
 	b.wholeBytes = 0
 	b.hasWholeUnit = false
-	return b.writer.Submit(ctx, b.encodeCheckpoint(), func() {})
+	return b.writer.Submit(ctx, encoded, func() {})
 }

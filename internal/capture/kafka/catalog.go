@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
 	"github.com/twmb/franz-go/pkg/kgo"
 
@@ -25,7 +26,10 @@ type sourceCatalog struct {
 	maxID            uint64
 	// slotPosition is the confirmed_flush_lsn of the connector's slot, or 0.
 	slotPosition uint64
+	publication  rowVersion
 	labelsByEnum map[uint64][]enumLabel
+	// hasDetails is false for an earlier form of the query, which does not read the publication's entries.
+	hasDetails bool
 	// members has, for each table of the mapping, that table and then its descendants, or nothing if it does not exist.
 	members [][]relation
 	// The following fields have an element for each table of the mapping. ancestors are the tables that it is a partition of.
@@ -47,14 +51,30 @@ type relation struct {
 	defaultColumns, alteredColumns uint64
 	// typeVersion changes with a column's type or default.
 	typeVersion uint64
-	// The following fields are from the catalog's details. publicationEntry is the id of the row that puts all its changes
-	// in the publication, or notPublished. wasAttached says that it became a partition after the transaction that created it.
-	publicationEntry string
-	wasAttached      bool
-	columns          []string
+	// The following fields are from the catalog's details. publicationEntries has the id of each row that puts all its changes
+	// in the publication. wasAttached says that it became a partition after the transaction that created it.
+	publicationEntries []string
+	wasAttached        bool
+	columns            []string
+	// attachVersion is the xmin of its row of pg_inherits, or 0.
+	attachVersion uint64
+	// rowType is its row of pg_type, which changes only with the table's name, schema and owner.
+	rowType rowVersion
 }
 
-const notPublished = "0"
+const entrySeparator = "/"
+
+// rowVersion shows DDL that was undone between two catalogs.
+type rowVersion struct {
+	// Xmin is that of a row of the database's catalog, or 0. Digest covers the columns that may change without a stop.
+	Xmin   uint64 `json:"xmin"`
+	Digest uint64 `json:"digest"`
+}
+
+// isRewriteOf reports whether the row was updated since saved, and Digest does not explain that.
+func (v rowVersion) isRewriteOf(saved rowVersion) bool {
+	return saved.Xmin != 0 && v.Xmin != saved.Xmin && v.Digest == saved.Digest
+}
 
 // catalogState is what the consumed catalogs have shown.
 type catalogState struct {
@@ -67,6 +87,7 @@ type catalogState struct {
 	MaxID        uint64                `json:"max_id"`
 	ShapeByTopic map[string]tableShape `json:"tables"`
 	Slot         slotState             `json:"slot,omitzero"`
+	Publication  rowVersion            `json:"publication,omitzero"`
 	// NewPartitions has a hash of the name of each mapped partition that the last catalog was the first to have, and
 	// EarlierPartitions that of the catalog before. A transaction that they verify may have created those.
 	NewPartitions     []string `json:"new_partitions,omitempty"`
@@ -83,11 +104,14 @@ type tableShape struct {
 	ColumnVersions uint64 `json:"column_versions"`
 	DefaultColumns uint64 `json:"default_columns,omitzero"`
 	TypeVersions   uint64 `json:"type_versions"`
+	// AttachVersions covers only the descendants.
+	AttachVersions uint64 `json:"attach_versions,omitzero"`
 	// FullIdentityPosition is the position from which all had REPLICA IDENTITY FULL, or 0 if they do not.
 	FullIdentityPosition uint64 `json:"full_identity_position,omitzero"`
 	// The following fields describe only the table. NameHashes has, for each column number, the hash of the first name
-	// under which the mapping has used it.
+	// under which the mapping has used it. PublicationEntry has the publication's entries, joined by entrySeparator.
 	PublicationEntry string               `json:"publication_entry,omitzero"`
+	RowType          rowVersion           `json:"row_type,omitzero"`
 	NameHashes       string               `json:"names,omitzero"`
 	ShapeByEnum      map[uint64]enumShape `json:"enums,omitempty"`
 }
@@ -133,15 +157,20 @@ func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 		PublishesViaRoot bool     `json:"via_root"`
 		SlotPosition     uint64   `json:"slot"`
 		Tables           []string `json:"tables"`
-		// Details has an element for each of Tables.
-		Details      []string               `json:"details"`
-		EnumIDByType map[uint64]uint64      `json:"enum_types"`
-		LabelsByEnum map[uint64][]enumLabel `json:"enum_labels"`
+		// Details and Versions have an element for each of Tables.
+		Details            []string               `json:"details"`
+		Versions           []string               `json:"versions"`
+		Publication        string                 `json:"publication"`
+		PublicationVersion uint64                 `json:"publication_version"`
+		EnumIDByType       map[uint64]uint64      `json:"enum_types"`
+		LabelsByEnum       map[uint64][]enumLabel `json:"enum_labels"`
 	}
 	if json.Unmarshal(content, &parsed) != nil {
 		return nil
 	}
 	catalog := &sourceCatalog{publishesViaRoot: parsed.PublishesViaRoot, slotPosition: parsed.SlotPosition, labelsByEnum: parsed.LabelsByEnum}
+	catalog.publication = rowVersion{Xmin: parsed.PublicationVersion, Digest: xxhash.Sum64String(parsed.Publication)}
+	catalog.hasDetails = len(parsed.Details) > 0
 	relationByName := map[string]relation{}
 	relationByID := map[uint64]relation{}
 	childrenByID := map[uint64][]relation{}
@@ -159,7 +188,13 @@ func (c *converter) parseCatalog(content []byte) *sourceCatalog {
 			if len(details) < 2 {
 				return nil
 			}
-			r.publicationEntry, r.wasAttached, r.columns = details[0], details[1] == "t", details[2:]
+			r.publicationEntries = removeID(strings.Split(details[0], entrySeparator), "0")
+			r.wasAttached, r.columns = details[1] == "t", details[2:]
+		}
+		if index < len(parsed.Versions) {
+			if _, err := fmt.Sscan(parsed.Versions[index], &r.attachVersion, &r.rowType.Xmin, &r.rowType.Digest); err != nil {
+				return nil
+			}
 		}
 		catalog.maxID = max(catalog.maxID, r.id, r.fileID)
 		r.name = fields[fieldCount-1]
@@ -225,7 +260,7 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 	next := catalogState{
 		Position: heartbeat.logPosition, PreviousCommit: heartbeat.previousCommit, VerifiedCommit: previous.PreviousCommit,
 		MaxID: max(previous.MaxID, catalog.maxID), ShapeByTopic: map[string]tableShape{}, Slot: previous.Slot,
-		EarlierPartitions: previous.NewPartitions,
+		EarlierPartitions: previous.NewPartitions, Publication: catalog.publication,
 	}
 	if err := next.Slot.addPosition(catalog.slotPosition, s.positions.Applied); err != nil {
 		return err
@@ -254,6 +289,10 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 			cause = "has REPLICA IDENTITY USING INDEX, so its deletes lack the primary key; give it DEFAULT or FULL"
 		case isSaved && (older.IDs != saved.IDs || hasAttachedTable):
 			cause = "was replaced, or has gained or lost a partition that may have rows; finish that change"
+		case saved.AttachVersions != 0 && older.AttachVersions != saved.AttachVersions:
+			cause = "has a partition that was detached and attached again, so changes may be lost; finish that change"
+		case members[0].rowType.isRewriteOf(saved.RowType):
+			cause = "had another name, schema or owner for a time, so changes may be lost; finish that change"
 		case isSaved && older.FileIDs != saved.FileIDs && members[0].kind == partitionedKind:
 			cause = "has a partition that was truncated or rewritten, which the database does not publish; finish that change"
 		case isSaved && older.FileIDs != saved.FileIDs && older.ColumnVersions != saved.ColumnVersions &&
@@ -281,6 +320,9 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 		}
 		next.ShapeByTopic[t.name] = shape
 	}
+	if next.Publication.isRewriteOf(previous.Publication) {
+		return errors.New("the publication was altered, and may have had other options for a time, so changes may be lost; finish that change")
+	}
 	s.positions.Catalog = next
 	return nil
 }
@@ -301,20 +343,25 @@ func (c *catalogState) checkNewPartitions(end *change) error {
 // compareDetails sets the fields of shape that describe only the table at index, which exists. It fails if they show
 // that the items differ from the rows, or will.
 func (c *sourceCatalog) compareDetails(index int, saved tableShape, shape *tableShape) (err error) {
-	shape.PublicationEntry = c.members[index][0].publicationEntry
+	table := c.members[index][0]
+	entries, attachVersions := slices.Clone(table.publicationEntries), table.attachVersion
 	for _, ancestor := range c.ancestors[index] {
-		if ancestor.publicationEntry == notPublished {
-			continue
-		}
-		if c.publishesViaRoot {
+		if c.publishesViaRoot && len(ancestor.publicationEntries) > 0 {
 			return errors.New("is a partition, and its changes go to the topic of its partitioned table; map that table")
 		}
-		shape.PublicationEntry = ancestor.publicationEntry
+		// An ancestor's entry covers the table only while it is attached.
+		for _, entry := range ancestor.publicationEntries {
+			entries = append(entries, fmt.Sprint(entry, "@", attachVersions))
+		}
+		attachVersions += ancestor.attachVersion
 	}
+	shape.PublicationEntry, shape.RowType = strings.Join(entries, entrySeparator), table.rowType
+	savedEntries := strings.Split(saved.PublicationEntry, entrySeparator)
+	hasSavedEntry := slices.ContainsFunc(entries, func(entry string) bool { return slices.Contains(savedEntries, entry) })
 	switch {
-	case shape.PublicationEntry == notPublished:
+	case c.hasDetails && len(entries) == 0:
 		return errors.New("is not in the publication that heartbeat.action.query names; publish all its rows and operations")
-	case saved.PublicationEntry != "" && saved.PublicationEntry != shape.PublicationEntry:
+	case saved.PublicationEntry != "" && !hasSavedEntry:
 		return errors.New("has left the publication and returned, so changes may be lost; finish that change")
 	}
 	if shape.NameHashes, err = addColumnNames(saved.NameHashes, c.usedColumns[index]); err != nil {
@@ -342,8 +389,11 @@ const partitionedKind = "p"
 
 // computeShape leaves out the members above maxID.
 func computeShape(members []relation, maxID uint64) (shape tableShape) {
-	for _, member := range members {
+	for index, member := range members {
 		if member.id <= maxID {
+			if index > 0 {
+				shape.AttachVersions += member.attachVersion
+			}
 			shape.IDs += member.id
 			shape.FileIDs += member.fileID
 			shape.ColumnVersions += member.columnVersion

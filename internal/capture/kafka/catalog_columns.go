@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -31,12 +32,17 @@ type usedColumn struct {
 type enumLabel struct {
 	ID   uint64 `json:"id"`
 	Text string `json:"text"`
+	// Version is the row's xmin.
+	Version uint64  `json:"version"`
+	Order   float64 `json:"order"`
 }
 
 // enumShape identifies the labels of an enum. One that is added later has a higher id.
 type enumShape struct {
 	MaxLabelID uint64 `json:"max_label_id"`
 	Digest     uint64 `json:"digest"`
+	// Rows has sums over the labels. Its digest covers their sort order, which ADD VALUE may renumber.
+	Rows rowVersion `json:"rows,omitzero"`
 }
 
 // hashName gives what the heartbeat does, which has no room for the names of all columns.
@@ -92,19 +98,25 @@ func compareEnums(saved map[uint64]enumShape, used []usedColumn, labelsByEnum ma
 		if len(labels) == 0 {
 			continue
 		}
-		older := saved[column.enumID]
-		var current enumShape
-		for _, label := range labels {
-			digest := xxhash.Sum64String(fmt.Sprint(label.ID, " ", label.Text))
-			current = enumShape{MaxLabelID: max(current.MaxLabelID, label.ID), Digest: current.Digest + digest}
-			if label.ID <= older.MaxLabelID {
-				older.Digest -= digest
-			}
-		}
-		if older.Digest != 0 {
+		previous := saved[column.enumID]
+		older := computeEnumShape(labels, previous.MaxLabelID)
+		if older.Digest != previous.Digest || older.Rows.isRewriteOf(previous.Rows) {
 			return nil, fmt.Errorf("has an enum in its mapped column number %d, and a value of that enum was renamed; finish that change", column.number)
 		}
-		shapeByEnum[column.enumID] = current
+		shapeByEnum[column.enumID] = computeEnumShape(labels, math.MaxUint64)
 	}
 	return shapeByEnum, nil
+}
+
+// computeEnumShape leaves out the labels above maxID.
+func computeEnumShape(labels []enumLabel, maxID uint64) (shape enumShape) {
+	for _, label := range labels {
+		if label.ID <= maxID {
+			shape.MaxLabelID = max(shape.MaxLabelID, label.ID)
+			shape.Digest += xxhash.Sum64String(fmt.Sprint(label.ID, " ", label.Text))
+			shape.Rows.Xmin += label.Version
+			shape.Rows.Digest += xxhash.Sum64String(fmt.Sprint(label.ID, " ", label.Order))
+		}
+	}
+	return shape
 }

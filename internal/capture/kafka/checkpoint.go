@@ -9,12 +9,17 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/go-json-experiment/json"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 // checkpointPrefix names the source and the version of the format. JSON follows it.
 const checkpointPrefix = "kafka1 "
+
+// compressedPrefix is followed by a checkpoint in Zstandard. Only one that exceeds the limit otherwise is compressed.
+const compressedPrefix = "kafka1z "
 
 // startOverRemedy ends the messages of the stops that only a new stream ends.
 const startOverRemedy = `; to read the topics again from their start, run "genpin stream delete" and restart capture, ` +
@@ -42,8 +47,11 @@ func decodeCheckpoint(encoded []byte) (decoded checkpoint, err error) {
 	if len(encoded) == 0 {
 		return decoded, nil
 	}
+	if compressed, isCompressed := bytes.CutPrefix(encoded, []byte(compressedPrefix)); isCompressed {
+		encoded, err = zstd.DecodeTo(nil, compressed)
+	}
 	text, hasPrefix := bytes.CutPrefix(encoded, []byte(checkpointPrefix))
-	if !hasPrefix || json.Unmarshal(text, &decoded) != nil {
+	if err != nil || !hasPrefix || json.Unmarshal(text, &decoded) != nil {
 		return checkpoint{}, errors.New(`its checkpoint is another source's; give the mapping another "name"`)
 	}
 	return decoded, nil
@@ -64,7 +72,11 @@ func encodeCheckpoint(topics []*topic, positions sourcePositions) []byte {
 		current.Topics[t.name] = saved
 	}
 	text, _ := json.Marshal(current, json.Deterministic(true)) // Every value has a JSON form.
-	return append([]byte(checkpointPrefix), text...)
+	encoded := append([]byte(checkpointPrefix), text...)
+	if len(encoded) > limits.MaxSourceCheckpointBytes {
+		return zstd.EncodeTo([]byte(compressedPrefix), encoded)
+	}
+	return encoded
 }
 
 // restoreTopics returns the topic of each table of file, and then the transaction topic, with their saved partitions.
