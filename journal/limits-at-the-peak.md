@@ -58,7 +58,7 @@ The rest is now faulted in ahead of the cache. The same seconds then had 5 to 7 
 
 ## A cold disk
 
-**A replica beside a warm sibling gets only what it can take.** With two replicas of 3 million customers at 15,000 reads/s, a restarted graph host got 7 to 25% of the walks in its first seconds, and 40% after eight. Five restarts failed no read.
+**A replica beside a warm sibling gets only what it can take.** With two replicas of 3 million customers at 15,000 reads/s, a restarted graph host got 4 to 26% of the walks in its first seconds, and 40% after eight. Its four restarts, and one of a feature host, failed no read.
 The worst second of each had a p99 of 8 to 303 ms. In the three that were sampled, it was the catch-up, whose 22,000 to 44,000 reads a second shared the one device with the sibling. Nothing was changed.
 
 **A whole cluster that starts cold at the peak still refuses reads.** These are disk reads a second in `local-disk`, with 8 million customers:
