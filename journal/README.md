@@ -67,6 +67,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Splitting shards](shard-split.md)
 - [Named snapshots and export](named-snapshots.md)
 - [Bulk transfers: the initial load, shard copies and restarts](bulk-transfers.md)
+- [The speed of repairs on the disk engine](repair-speed.md)
 - [Disk interference](disk-interference.md)
 - [Engine faults: a dead PostgreSQL client, and Pebble on a full disk](engine-faults.md)
 - [The postgres engine's connections and state row](postgres-engine-connections.md)

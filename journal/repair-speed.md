@@ -58,6 +58,10 @@ So the CPU times say more than the wall times. No run had a failed read or a vio
 
 **Wrong guess:** that an export was slow because it decodes and encodes each entry. That was about a tenth of its time.
 
+## On separate machines
+
+**Question, written beforehand.** Loopback has no bandwidth limit and no compression. Does a graph host's rebuild reach half of its link's or its disk's speed under the peak, and fail no read?
+
 ## What stands in the way
 
 - **A rebuild** is bound by the receiver: 13 CPU s/GiB allow 230 MiB/s on three idle cores. Its profile is flat: compressing nodes 20%, growing the index 13%, filling the cache 9%, decoding 10%.

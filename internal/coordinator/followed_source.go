@@ -92,8 +92,12 @@ func (s *followedSource) recordDeletion(read headRead) {
 
 // advanceHead judges the generations between two heads, which have at least the earlier marker.
 func (s *followedSource) advanceHead(read headRead) {
-	if read.head > s.head+1 && s.exceedsMaxLag(read.receiveTime) {
+	former := s.progress.Former
+	switch {
+	case read.head > s.head+1 && s.exceedsMaxLag(read.receiveTime):
 		s.addLaggingRange(s.head+1, read.head-1)
+	case former.GetHasDeletedBound() && !s.isCovered && former.EndGeneration > s.head+1:
+		s.addLaggingRange(s.head+1, former.EndGeneration-1)
 	}
 	s.head = read.head
 }

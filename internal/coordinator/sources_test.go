@@ -291,6 +291,27 @@ func TestDeletedStreamCountsForEarlierGenerationsAlsoAfterARestart(t *testing.T)
 	}
 }
 
+// K1815
+func TestSuccessorWithTheHighestBoundLeavesADeletedStreamLagging(t *testing.T) {
+	h := newLaggingSourceHarness(t)
+	earlier := h.head + 1
+	h.head += 4
+	end := h.head
+	h.head += 4
+	h.crm = &genpinv1.SourceProgress{
+		Stream: "crm", Marker: h.head, MarkerEpoch: h.crm.MarkerEpoch + 1, MaxSourceLag: durationpb.New(limits.MaxSourceLag),
+		WriteSet: &genpinv1.WriteSet{Nodes: true},
+		Former:   &genpinv1.FormerWriteSet{WriteSet: &genpinv1.WriteSet{Documents: true}, EndGeneration: end, HasDeletedBound: true},
+	}
+	h.isShardStalled, h.isIdle = true, true
+	h.runFor(2 * markerWaitTimeout)
+	require.Equal(t, earlier, h.publishDurable(earlier))
+	require.NotNil(t, h.announced.sources.decodeLagging().CheckRead(&sourcelag.ReadSet{Documents: &genpinv1.DocumentQuery{}}, 1))
+
+	require.Equal(t, end, h.publishDurable(end))
+	require.False(t, h.isLagging())
+}
+
 func TestDeletionOfAHealthyStreamFailsNoRead(t *testing.T) {
 	h := newSourceHarness()
 	declarationCount := h.outbox.sources.declarationCount

@@ -15,7 +15,7 @@
 - **Fix.** A coordinator that has followed the stream keeps its verdicts. One that has not takes its lag for unknown. A new stream of that name gets the data as its former write set, and another `marker_epoch`.
   A gateway keeps the ended stream beside the new one, for leases and fallbacks. Above 8 KiB, the oldest deleted streams are merged into one with an unknown lag.
 - **The same mistake elsewhere.** By reading, a gateway that saw no table between the two streams gave the new one the freshness of the old one. The `marker_epoch` ends that too.
-- **Not covered.** A declared `max_source_lag` applies to earlier generations too. So a new stream of that name with the highest bound ends the old one's `SOURCE_LAGGING` at once, as raising the bound does.
+- **K1815.** A tester (a model) reopened the name with the highest `max_source_lag`, which never fails a read and so ended the old stream's verdicts. The former write set now records that the deleted stream had a bound, and its generations lag while their lag is unknown. `TestSuccessorWithTheHighestBoundLeavesADeletedStreamLagging` shows it.
 - **Cost.** The cuts between a deletion and its publication keep the stream's entry. The path of a read or an append has no new work. It needs format version 5.
 - **Tests:** `TestNewestCutCoversTheStreamsOfEveryGenerationFromThePublishedOne`, `TestDeletedStreamCountsForEarlierGenerationsAlsoAfterARestart`,
   `TestEarlierGenerationKeepsADeletedStreamWhoseNameIsOpenedAgain` and `TestStreamThatReplacesADeletedOneHasAnotherMarkerEpoch`.

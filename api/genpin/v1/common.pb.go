@@ -1566,8 +1566,11 @@ type FormerWriteSet struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	WriteSet      *WriteSet              `protobuf:"bytes,1,opt,name=write_set,json=writeSet,proto3" json:"write_set,omitempty"`
 	EndGeneration uint64                 `protobuf:"varint,2,opt,name=end_generation,json=endGeneration,proto3" json:"end_generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Some of the data is that of a deleted stream whose lag could fail reads. Those generations then count as lagging
+	// while their lag is unknown, whatever the present max_source_lag.
+	HasDeletedBound bool `protobuf:"varint,3,opt,name=has_deleted_bound,json=hasDeletedBound,proto3" json:"has_deleted_bound,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FormerWriteSet) Reset() {
@@ -1612,6 +1615,13 @@ func (x *FormerWriteSet) GetEndGeneration() uint64 {
 		return x.EndGeneration
 	}
 	return 0
+}
+
+func (x *FormerWriteSet) GetHasDeletedBound() bool {
+	if x != nil {
+		return x.HasDeletedBound
+	}
+	return false
 }
 
 // SourceState describes a stream that follows a source.
@@ -1889,10 +1899,11 @@ const file_genpin_v1_common_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x01(\bR\x05nodes\x12\x1c\n" +
 	"\tdocuments\x18\x04 \x01(\bR\tdocuments\x12\x1f\n" +
 	"\vunique_keys\x18\b \x03(\tR\n" +
-	"uniqueKeys\"i\n" +
+	"uniqueKeys\"\x95\x01\n" +
 	"\x0eFormerWriteSet\x120\n" +
 	"\twrite_set\x18\x01 \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12%\n" +
-	"\x0eend_generation\x18\x02 \x01(\x04R\rendGeneration\"\xf5\x02\n" +
+	"\x0eend_generation\x18\x02 \x01(\x04R\rendGeneration\x12*\n" +
+	"\x11has_deleted_bound\x18\x03 \x01(\bR\x0fhasDeletedBound\"\xf5\x02\n" +
 	"\vSourceState\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12?\n" +

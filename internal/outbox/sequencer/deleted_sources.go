@@ -7,6 +7,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/format"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/internal/sourcelag"
 )
@@ -51,7 +52,11 @@ func (d *Draft) takeDeletedSource(stream string) *genpinv1.FormerWriteSet {
 		return nil
 	}
 	d.Cut.DeletedSources = slices.Concat(deleted[:index], deleted[index+1:])
-	return &genpinv1.FormerWriteSet{WriteSet: getTotalWriteSet(deleted[index]), EndGeneration: deleted[index].EndGeneration}
+	taken := deleted[index]
+	return &genpinv1.FormerWriteSet{
+		WriteSet: getTotalWriteSet(taken), EndGeneration: taken.EndGeneration,
+		HasDeletedBound: taken.Former.GetHasDeletedBound() || sourcelag.GetMaxLag(taken.MaxSourceLag) < limits.MaxSourceLag,
+	}
 }
 
 // DropDeletedSources removes the streams whose deletion is published. That alone is not worth a generation.

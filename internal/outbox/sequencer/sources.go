@@ -47,13 +47,15 @@ func (d *Draft) addFormerWriteSets(sources, previous []*genpinv1.SourceProgress)
 		if earlier := findSource(previous, source.Stream); earlier == nil {
 			former = d.takeDeletedSource(source.Stream)
 		} else if former = earlier.Former; !sourcelag.Includes(source.WriteSet, earlier.WriteSet) {
-			former = &genpinv1.FormerWriteSet{WriteSet: getTotalWriteSet(earlier), EndGeneration: d.Cut.Generation}
+			former = &genpinv1.FormerWriteSet{
+				WriteSet: getTotalWriteSet(earlier), EndGeneration: d.Cut.Generation, HasDeletedBound: former.GetHasDeletedBound(),
+			}
 		}
 		if former == nil {
 			continue
 		}
 		if formerBytes += former.WriteSet.SizeVT(); formerBytes > limits.MaxWriteSetBytesPerPartition {
-			former = &genpinv1.FormerWriteSet{EndGeneration: former.EndGeneration}
+			former = &genpinv1.FormerWriteSet{EndGeneration: former.EndGeneration, HasDeletedBound: former.HasDeletedBound}
 		}
 		completed[index] = proto.CloneOf(source)
 		completed[index].Former = former

@@ -285,12 +285,14 @@ class WriteSet(_message.Message):
     def __init__(self, feature_groups: _Optional[_Iterable[str]] = ..., edge_types: _Optional[_Iterable[str]] = ..., nodes: bool = ..., documents: bool = ..., unique_keys: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class FormerWriteSet(_message.Message):
-    __slots__ = ("write_set", "end_generation")
+    __slots__ = ("write_set", "end_generation", "has_deleted_bound")
     WRITE_SET_FIELD_NUMBER: _ClassVar[int]
     END_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    HAS_DELETED_BOUND_FIELD_NUMBER: _ClassVar[int]
     write_set: WriteSet
     end_generation: int
-    def __init__(self, write_set: _Optional[_Union[WriteSet, _Mapping]] = ..., end_generation: _Optional[int] = ...) -> None: ...
+    has_deleted_bound: bool
+    def __init__(self, write_set: _Optional[_Union[WriteSet, _Mapping]] = ..., end_generation: _Optional[int] = ..., has_deleted_bound: bool = ...) -> None: ...
 
 class SourceState(_message.Message):
     __slots__ = ("stream", "status", "max_source_lag", "write_set", "lag", "is_lagging", "marker_epoch", "merged_count", "former")
