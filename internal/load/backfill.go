@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -15,7 +16,7 @@ import (
 
 const (
 	retryInterval = 250 * time.Millisecond
-	// renewalInterval keeps the backfills from expiring while the input is checked.
+	// renewalInterval keeps the backfills from expiring while the input is checked, or another store is awaited.
 	renewalInterval = time.Minute
 )
 
@@ -41,9 +42,6 @@ type backfillSet struct {
 	loadNumber int
 	// startMarker is a source marker from the start of the run.
 	startMarker uint64
-	// isDelayed is set once the backfills can no longer begin at the start. They then get startMarker, which makes
-	// them depend on the retention of the log.
-	isDelayed bool
 	// states has those that are open. It lacks the ones that an earlier run has finished.
 	states []*genpinv1.BackfillState
 }
@@ -56,13 +54,13 @@ func (s *backfillSet) begin(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if primary == nil {
+		// The backfill of a later run would overwrite the live writes between the two markers.
+		if primary == nil || primary.SourceMarker > s.startMarker {
 			continue
 		}
 		s.states = append(s.states, primary)
 		// An earlier run may have begun the primary.
 		marker := min(s.startMarker, cmp.Or(primary.SourceMarker, primary.BeginGeneration))
-		s.isDelayed = s.isDelayed || marker < s.startMarker
 		for _, store := range s.stores[1:] {
 			state, err := s.waitToBegin(ctx, store, fmt.Sprint(primary.Name, "-", primary.BeginGeneration), marker)
 			if err != nil {
@@ -84,16 +82,10 @@ func (s *backfillSet) begin(ctx context.Context) error {
 
 // waitToBegin returns nil if the backfill with name has ended.
 func (s *backfillSet) waitToBegin(ctx context.Context, store genpinv1.Store, name string, marker uint64) (*genpinv1.BackfillState, error) {
+	defer s.startRenewal(ctx)()
+	request := &genpinv1.BeginBackfillRequest{Store: store, Name: name, ReplacedGroup: s.replacedGroup, SourceMarker: marker}
 	for lastWarning := ""; ; {
-		state, err := retryCall(ctx, func() (*genpinv1.BackfillState, error) {
-			request := &genpinv1.BeginBackfillRequest{Store: store, Name: name, ReplacedGroup: s.replacedGroup}
-			if s.isDelayed {
-				request.SourceMarker = marker
-			}
-			state, err := s.Client.SendBeginBackfill(ctx, request)
-			s.isDelayed = s.isDelayed || err != nil && apierror.GetReason(err) != apierror.BackfillEnded
-			return state, err
-		})
+		state, err := retryCall(ctx, func() (*genpinv1.BackfillState, error) { return s.Client.SendBeginBackfill(ctx, request) })
 		switch reason := apierror.GetReason(err); {
 		case reason == apierror.BackfillEnded, err == nil && state.Phase != genpinv1.BackfillPhase_BACKFILL_PHASE_OPEN:
 			return nil, nil
@@ -113,12 +105,20 @@ func (s *backfillSet) waitToBegin(ctx context.Context, store genpinv1.Store, nam
 	}
 }
 
-// renewUntilDone returns when ctx ends. A failure shows when the next chunk is staged.
-func (s *backfillSet) renewUntilDone(ctx context.Context) {
-	for wait.Sleep(ctx, renewalInterval) == nil {
-		for _, state := range s.states {
-			_, _ = s.Client.BeginBackfill(ctx, state.Store, state.Name)
+// startRenewal renews states, which must not change until stop returns. A failure shows when the next chunk is staged.
+func (s *backfillSet) startRenewal(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for wait.Sleep(ctx, renewalInterval) == nil {
+			for _, state := range s.states {
+				_, _ = s.Client.BeginBackfill(ctx, state.Store, state.Name)
+			}
 		}
+	})
+	return func() {
+		cancel()
+		renewal.Wait()
 	}
 }
 

@@ -105,7 +105,7 @@ func (l *loader) claimBackfills(ctx context.Context) error {
 		}
 		primary := l.backfills.states[0]
 		// Only the marker makes the new backfills keep the live writes that the ended ones had recorded.
-		if endedErr != nil && (primary.SourceMarker == 0 || primary.SourceMarker > l.backfills.startMarker) {
+		if endedErr != nil && primary.SourceMarker == 0 {
 			return endedErr
 		}
 		if len(primary.ResumePosition) == 0 {

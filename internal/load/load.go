@@ -2,8 +2,8 @@
 //
 // A load reads its files to find the columns' kinds, again to check every row, and once more to save them. So a file
 // with a bad row changes nothing. The check also gives a digest of the rows and the mapping, by which a run with the same
-// input continues an interrupted one. The backfills begin before the first read, so that they record the live writes.
-// One that has to begin later gets a source marker from the start instead.
+// input continues an interrupted one. The backfills get a source marker from the start of the run, and overwrite no later
+// live write. They begin before the first read if they can, so that few of those writes have to be read from the log.
 package load
 
 import (
@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -104,20 +103,14 @@ func (l *loader) loadWithBackfills(ctx context.Context, input tablefile.Input) e
 	if l.backfills.startMarker, err = retryCall(ctx, func() (uint64, error) { return l.Client.CreateSourceMarker(ctx) }); err != nil {
 		return err
 	}
-	// BeginBackfill itself waits for the backfill that the cluster then runs.
-	l.backfills.isDelayed = schema.HasUnsweptGroups(current) || schema.HasIncompleteReverseEdges(current)
 	// A group can be replaced only once it exists, and a bad row must not leave a new one behind.
 	if group := l.backfills.replacedGroup; group == "" || schema.NewIndex(current).GetGroup(group) != nil {
 		err = l.backfills.begin(ctx)
 	}
-	l.backfills.isDelayed = true
 	if err == nil {
-		renewalContext, stopRenewal := context.WithCancel(ctx)
-		var renewal sync.WaitGroup
-		renewal.Go(func() { l.backfills.renewUntilDone(renewalContext) })
+		stopRenewal := l.backfills.startRenewal(ctx)
 		err = l.checkInput(ctx, input)
 		stopRenewal()
-		renewal.Wait()
 	}
 	if err != nil {
 		return l.backfills.abandon(ctx, err)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/partition"
 	"github.com/bilmora/genpin/internal/outbox/router"
@@ -100,7 +101,14 @@ func (s *streamService) DeleteStream(ctx context.Context, request *genpinv1.Dele
 // its own clock when a generation did not exist yet. See journal/source-staleness.md.
 func (s *streamService) CreateSourceMarker(ctx context.Context, request *genpinv1.CreateSourceMarkerRequest) (*genpinv1.CreateSourceMarkerResponse, error) {
 	response, _, err := router.CallUnary(ctx, s.groups.sequencerRoute, request, func() (*genpinv1.CreateSourceMarkerResponse, error) {
+		// A write of an earlier epoch that is cut after the marker would win over the chunks of a backfill with that marker.
+		if err := s.groups.epochBarrier.waitUntilPassed(ctx); err != nil {
+			return nil, err
+		}
 		head, err := s.groups.sequencer.CommitCommand(ctx, func(draft *sequencer.Draft) error {
+			if !s.groups.epochBarrier.isPassed() {
+				return apierror.New(apierror.OutboxUnavailable, "outbox set 0 has begun an epoch at generation %d during the call", draft.Cut.Generation-1)
+			}
 			draft.IsChanged = time.Since(s.groups.cuts.GetHead().ApplyTime) > maxMarkerAge
 			return nil
 		})

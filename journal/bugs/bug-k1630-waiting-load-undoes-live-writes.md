@@ -20,6 +20,7 @@ The result is derived from the log, so a new leader or a resumed load gets the s
 
 Only the last was built. Always sending the marker would be simpler, but every long load would then fail after a failover, once its beginning had been trimmed.
 For the same reason the log is not read if no live entry was cut during the wait, as among the loads of an initial load.
+[K1802](bug-k1802-load-start-and-repetition.md) later made every load send it, and retains the log instead.
 
 **Cost.** One more call for each load. After a wait with live writes, the leader reads that part of the log once, with the other backfill's chunks in it, and holds 16 bytes of digest for each changed row.
 Each cut compares its offsets with the previous ones. Above 4 million rows, or if the log was trimmed (after one to two hours by default), the load fails and cancels its backfills, where it used to overwrite.

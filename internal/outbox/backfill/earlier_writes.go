@@ -61,7 +61,12 @@ func (s *Service) loadSkipFunction(ctx context.Context, backfill *outboxpb.Backf
 		writes = cached.Load()
 	}
 	err := writes.readLog(ctx, s.config.ReadLog, s.config.Cuts.GetHead().SchemaIndex)
-	if reason := apierror.GetReason(err); reason == apierror.HistoryTrimmed || reason == apierror.HistoryMismatch {
+	switch reason := apierror.GetReason(err); {
+	case reason == apierror.HistoryTrimmed && s.config.Cuts.GetHead().TrimGeneration <= backfill.SourceMarker:
+		// The archive retains those generations, so its location is unavailable.
+		err = apierror.New(apierror.OutboxUnavailable, "cannot read the live writes after source_marker %d: %s",
+			backfill.SourceMarker, apierror.FromError(err).Message)
+	case reason == apierror.HistoryTrimmed || reason == apierror.HistoryMismatch:
 		err = apierror.NewInvalidField("source_marker", backfill.SourceMarker, "the live writes from then until begin_generation %d are "+
 			"no longer known, and the backfill could overwrite them: %s", backfill.BeginGeneration, apierror.FromError(err).Message)
 	}

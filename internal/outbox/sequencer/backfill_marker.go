@@ -19,3 +19,13 @@ func (d *Draft) SetSourceMarker(store genpinv1.Store, marker, liveGeneration uin
 	backfill.HasEarlierWrites = liveGeneration > marker
 	return nil
 }
+
+// limitTrimGeneration lowers generation to the source marker of each open backfill whose chunks need the log after it.
+func (d *Draft) limitTrimGeneration(generation uint64) uint64 {
+	for _, backfill := range d.Cut.Backfills {
+		if IsOpen(backfill) && backfill.HasEarlierWrites {
+			generation = min(generation, backfill.SourceMarker)
+		}
+	}
+	return generation
+}

@@ -290,6 +290,7 @@ func (d *Draft) RaiseFormat(version uint32) {
 // trimmable: lastDataGeneration is at least the newest generation that holds one. Otherwise each
 // backup of an idle cluster would cause the next.
 func (d *Draft) RaiseTrim(generation, lastDataGeneration uint64) {
+	generation = d.limitTrimGeneration(generation)
 	if generation > d.Cut.TrimGeneration && generation < d.Cut.Generation {
 		d.IsChanged = d.IsChanged || d.Cut.TrimGeneration < lastDataGeneration
 		d.Cut.TrimGeneration = generation
