@@ -140,6 +140,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 	options.OnStatus = func(status loop.Status) {
 		reads.metrics.recordStatus(mainLoop, status)
 		reads.epoch.Store(status.Epoch)
+		history.CompareWithOutbox(n.GetOutboxHistoryID())
 		if cachedBytes := options.Cache.GetStatistics().Bytes; cachedBytes > 0 {
 			node.PrefaultHeap(cachedBytes)
 		}

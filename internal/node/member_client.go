@@ -62,6 +62,7 @@ func (d *Dialer) exchangeViews(ctx context.Context, name string, mayWait bool) (
 	// An outbox node or coordinator knows the history from the sequencer's leader itself.
 	if !d.isRaftMember() {
 		d.ObserveHistory(response.HistoryId)
+		d.recordOutboxHistory(name, response)
 	}
 	if err := d.mergeViews(response.Newer); err != nil {
 		return false, err

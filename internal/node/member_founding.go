@@ -26,6 +26,7 @@ import (
 //
 //   - It founds none until every other disk of its file is known to be unused (waitForFileDisks).
 //   - If those disks were lost too, it leaves its history as soon as it learns of the first one (supersedeHistory).
+//     Its gateways then refuse reads (GetOutboxHistoryID).
 
 const (
 	// emptyFileName exists from the creation of a data directory until its node has observed a history.
@@ -153,3 +154,20 @@ func (n *Node) supersedeHistory(view membership.View, source string) {
 		n.changed.Notify()
 	}
 }
+
+// recordOutboxHistory believes only the nodes of the file's set 0, because another may have survived a previous cluster.
+// A history without a changed view does not count, because it may be the second cluster's.
+func (r *memberRegistry) recordOutboxHistory(name string, response *membershippb.ExchangeViewsResponse) {
+	if response.HistoryId == 0 || r.initial.OutboxSets[0].FindByName(name).ID == 0 {
+		return
+	}
+	var historyID uint64
+	if slices.ContainsFunc(response.Versions, func(version uint64) bool { return version > r.initial.OutboxSets[0].GetVersion() }) {
+		historyID = response.HistoryId
+	}
+	r.outboxHistoryID.Store(historyID)
+}
+
+// GetOutboxHistoryID returns the history that a node of the file's set 0 has last reported, or 0 if no group has changed in
+// it. It is 0 in an outbox node or a coordinator.
+func (r *memberRegistry) GetOutboxHistoryID() uint64 { return r.outboxHistoryID.Load() }

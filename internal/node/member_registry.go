@@ -20,6 +20,8 @@ type memberRegistry struct {
 	changed wait.Broadcast
 	// observedHistoryID is that of the running cluster, or 0. It is written under mutex.
 	observedHistoryID atomic.Uint64
+	// outboxHistoryID is set by recordOutboxHistory.
+	outboxHistoryID atomic.Uint64
 
 	// hasMissedGroup is set whenever followView has failed to reach every member of a group.
 	hasMissedGroup atomic.Bool

@@ -15,13 +15,24 @@ or it knows that its set has changed. Otherwise it waits for the mount. It remov
 
 **Test.** `TestEmptyFounderWaitsForEveryDiskOfItsFile/absent_during_the_growth`. The tester's script now has no write acknowledged.
 
-## K1801: a second cluster goes on answering reads (open)
+## K1801: a second cluster went on answering reads
 
-**How it shows.** It needs the case of K1742 that no system can know, and coordinators that have never changed. The second cluster's outbox stops. Its coordinator, hosts and gateway pass `/healthz`, and a default read
+**How it showed.** It needs the case of K1742 that no system can know, and coordinators that have never changed. The second cluster's outbox stops. Its coordinator, hosts and gateway pass `/healthz`, and a default read
 succeeds without the first cluster's data, with a growing staleness and a blocker.
 
 **Cause.** A node leaves its history only for a changed view of its own group, under which its logs are foreign. These coordinators have none.
 
-**Not tried.** A coordinator could store that outbox set 0 has a changed view of another history, and refuse to confirm from then on.
+**Fix.** A gateway compares the history that it serves with the one that a node of its file's set 0 has last reported in `ExchangeViews`. While they differ, and a group has changed in the outbox's history,
+every read gets `HISTORY_MISMATCH` and `/healthz` fails. The second cluster has no changed group, so it cannot stop a gateway of the first. The coordinator and the hosts stay up.
 
-**Test.** `test/knownissues/run K1801`.
+| Option | Result |
+|---|---|
+| A coordinator stores the other history, and refuses to confirm | Not built. It needs new stored state, and a gateway answers bounded reads without a coordinator |
+| A gateway notes the moment at which its observed history is replaced | Failed after a restart of the gateway. Its observed history alternates between the coordinator's and the outbox's, and other nodes than the file's replace it too |
+| Believe stored views, or any node | Not built. One disk or process of a previous cluster would stop a new one |
+
+**Limit, by reading.** The gateway stores nothing, and a restarted outbox node reports no history until it has read a head. A gateway that restarts while no outbox node of its file reports the first history can answer stale reads again.
+
+**Cost.** Two atomic loads for each execution of a read, which were not timed.
+
+**Test.** `TestGatewaysOfASecondClusterRefuseReadsOnceItsOutboxHasEnded`, which also restarts the gateway, and then the whole second cluster.

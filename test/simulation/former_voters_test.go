@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -378,4 +379,42 @@ func TestSecondClusterEndsWhenItLearnsOfTheFirst(t *testing.T) {
 			})
 		})
 	}
+}
+
+// K1801. The coordinators have never changed, so they stay in the second history.
+func TestGatewaysOfASecondClusterRefuseReadsOnceItsOutboxHasEnded(t *testing.T) {
+	runMembershipScenario(t, cluster.Shape{}, func(c *lostMemberCluster) {
+		c.requireService()
+		joined := []string{"outbox-1", "outbox-2"}
+		for _, name := range joined {
+			c.AddMember(cluster.Node{Name: name, Role: cluster.RoleOutbox}, "")
+		}
+		c.requireService()
+		time.Sleep(time.Second)
+		diskNodes := slices.Concat(listIndexed(0), c.ListNodes("store"))
+		founders := slices.Concat(diskNodes, c.ListNodes("gateway"))
+		c.CutPower(founders...)
+		c.EraseDisks(diskNodes...)
+		c.Platform.Bucket.SetObjects(nil)
+		c.Cut(joined, founders)
+		c.Start(founders...)
+		c.WaitUntilServing(founders...)
+		readNode := func() error {
+			ctx, cancel := context.WithTimeout(c.T.Context(), 5*time.Second)
+			defer cancel()
+			_, err := c.Client.GetContext(ctx, newValueRequest("", ""))
+			return err
+		}
+		require.NoError(c.T, readNode())
+
+		c.Heal()
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(c.T, readNode(), "second cluster")
+		for _, restarted := range [][]string{c.ListNodes("gateway"), founders} {
+			c.CutPower(restarted...)
+			c.Start(restarted...)
+			time.Sleep(10 * time.Second)
+			require.Error(c.T, readNode(), "after a restart of %q", restarted)
+		}
+	})
 }

@@ -12,10 +12,24 @@ import (
 
 // History is the one history that a gateway serves, and that its caches hold. Its id is unknown at first, and then never
 // changes. It is safe for concurrent use.
-type History struct{ id atomic.Uint64 }
+type History struct {
+	id atomic.Uint64
+	// outboxMismatch is the result of the latest CompareWithOutbox.
+	outboxMismatch atomic.Pointer[apierror.Error]
+}
 
 // GetID returns the history id, or 0 while that is unknown.
 func (h *History) GetID() uint64 { return h.id.Load() }
+
+// CompareWithOutbox makes every read fail until its next call if outboxID, which is 0 if unknown, is of another history.
+func (h *History) CompareWithOutbox(outboxID uint64) {
+	var mismatch *apierror.Error
+	if ownID := h.GetID(); ownID != 0 && outboxID != 0 && outboxID != ownID {
+		mismatch = apierror.New(apierror.HistoryMismatch, "outbox set 0 has history %016x, but this gateway has served history %016x; "+
+			"see the outbox's log for a second cluster, or restart the gateway if the cluster was recreated", outboxID, ownID)
+	}
+	h.outboxMismatch.Store(mismatch)
+}
 
 // adoptID sets the id unless that is known, and returns it.
 func (h *History) adoptID(id uint64) uint64 {
@@ -54,15 +68,18 @@ func (t *Tracker) CheckStoreHistory(pin *Pin, historyID uint64) error {
 	return compareReplicaHistory(historyID, cmp.Or(t.history.GetID(), pin.HistoryID))
 }
 
-// GetHistoryError returns the permanent error of every read once a coordinator has announced another history id, and nil before.
-func (t *Tracker) GetHistoryError() *apierror.Error { return t.historyError }
+// GetHistoryError returns the error of every read once a coordinator has announced another history id, or while the
+// outbox has one. Otherwise it returns nil.
+func (t *Tracker) GetHistoryError() *apierror.Error {
+	return cmp.Or(t.historyError, t.history.outboxMismatch.Load())
+}
 
 // checkTokenHistory returns why the read cannot be answered from the gateway's history, or nil.
 func (t *Tracker) checkTokenHistory(pin *Pin) *apierror.Error {
 	const advice = "the cluster was created anew under the same cluster_id, so start again without the token"
-	switch historyID := t.history.GetID(); {
-	case t.historyError != nil || historyID == 0:
-		return t.historyError
+	switch historyID, err := t.history.GetID(), t.GetHistoryError(); {
+	case err != nil || historyID == 0:
+		return err
 	case pin.HistoryID != 0 && pin.HistoryID != historyID:
 		return apierror.New(apierror.HistoryMismatch, "a token of the request belongs to history %016x, but this gateway serves history %016x; %s",
 			pin.HistoryID, historyID, advice)
