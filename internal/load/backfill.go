@@ -152,7 +152,13 @@ func (s *backfillSet) abandon(ctx context.Context, cause error) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.CallTimeout)
 	defer cancel()
 	primary, err := s.Client.BeginBackfill(ctx, s.states[0].Store, s.states[0].Name)
-	if apierror.GetReason(err) == apierror.BackfillEnded || err == nil && len(primary.ResumePosition) == 0 {
+	if err == nil && len(primary.ResumePosition) == 0 {
+		// This claim excludes another run's until the cancellation. If it fails, the backfills must still not stay open.
+		if claimed, err := s.Client.StageBackfillChunk(ctx, newChunk(primary, nil, chunkPosition{digest: abandonedDigest})); err == nil {
+			primary = claimed
+		}
+	}
+	if apierror.GetReason(err) == apierror.BackfillEnded || err == nil && decodeChunkPosition(primary).digest == abandonedDigest {
 		_, err = s.end(ctx, true)
 	}
 	return errors.Join(cause, err)

@@ -24,6 +24,8 @@ const (
 	maxChunkBytes = 4 << 20
 	// allEvents is the primary's eventCount once the chunks of every store are staged.
 	allEvents = math.MaxUint64
+	// abandonedDigest is the claim of a run that is about to cancel the backfills.
+	abandonedDigest = 0
 )
 
 // chunkPosition is the resume position of a chunk.
@@ -108,18 +110,21 @@ func (l *loader) claimBackfills(ctx context.Context) error {
 		if endedErr != nil && primary.SourceMarker == 0 {
 			return endedErr
 		}
+		var err error
 		if len(primary.ResumePosition) == 0 {
-			var err error
 			primary, err = l.stageChunk(ctx, newChunk(primary, nil, chunkPosition{digest: l.digest}))
-			if apierror.GetReason(err) == apierror.BackfillEnded {
-				endedErr = err
-				if _, err = l.backfills.end(ctx, true); err == nil || apierror.GetReason(err) == apierror.BackfillEnded {
-					continue
-				}
+		}
+		if err == nil && decodeChunkPosition(primary).digest == abandonedDigest {
+			err = apierror.New(apierror.BackfillEnded, "backfill %q was abandoned by a load of files with the same names and sizes", primary.Name)
+		}
+		if apierror.GetReason(err) == apierror.BackfillEnded {
+			endedErr = err
+			if _, err = l.backfills.end(ctx, true); err == nil || apierror.GetReason(err) == apierror.BackfillEnded {
+				continue
 			}
-			if err != nil {
-				return err
-			}
+		}
+		if err != nil {
+			return err
 		}
 		if decodeChunkPosition(primary).digest == l.digest {
 			return nil

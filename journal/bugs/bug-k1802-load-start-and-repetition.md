@@ -1,6 +1,6 @@
-# K1802, K1813, K1771, K1772 and K1803: what the fix of K1630 had left
+# K1802, K1813, K1814, K1771, K1772 and K1803: what the fix of K1630 had left
 
-**Found by** testers (models): K1802, K1803 and K1813 on real processes, and K1771 by reading. The model that fixed them found K1772.
+**Found by** testers (models): K1802, K1803, K1813 and K1814 on real processes, and K1771 by reading. The model that fixed them found K1772.
 
 ## K1802: a slow BeginBackfill overwrote live writes
 
@@ -28,6 +28,13 @@ The call that takes the marker can be slow too. No design avoids that, because t
 
 Two waiting loads of files with one name and size share a backfill's name. If the later one began it, the earlier one could claim it, with the later marker, and overwrite the writes between the two.
 A load now skips a backfill whose marker is later than its own, and waits for its end. Test: `TestLoadDoesNotUseTheBackfillOfALaterOneWithTheSameNameAndSize`.
+
+## K1814: a bad row failed a valid load of the same name
+
+With three such loads, a valid one sometimes got `BACKFILL_ENDED`. It failed if the third had begun the next backfill with a later marker, and now waits, as in K1813. The tester's script then failed in 0 of 72 rounds.
+The load with the bad row also checked for a claim and cancelled in two calls, so a claim between them was cancelled. It now claims the backfills itself, with the digest 0, and cancels only if that claim is the first.
+A load that finds the digest 0 completes the cancellation, and begins others. If that claim gets an error, the backfills are cancelled anyway. It costs a failed load one more call.
+Test: `TestLoadOutlastsTheDelayedCancellationOfAnotherWithTheSameName`.
 
 ## K1771: a load that waited for its second store let its first backfill expire
 

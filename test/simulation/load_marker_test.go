@@ -16,6 +16,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
 // observedConnection calls observe before each write.
@@ -119,5 +120,45 @@ func TestLoadDoesNotUseTheBackfillOfALaterOneWithTheSameNameAndSize(t *testing.T
 		e.requireTexts("0", "live")
 		e.requireTexts("1", "file")
 		e.requireTexts("9", "file")
+	})
+}
+
+// K1814. The valid load reaches its claim while the other's cancellation is in transit.
+func TestLoadOutlastsTheDelayedCancellationOfAnotherWithTheSameName(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		const groupMapping = `tables: [{table: t, features: [{group: churn, id: "{id}", columns: [text]}]}]`
+		badPath := filepath.Join(e.T.TempDir(), "rows.csv")
+		require.NoError(e.T, os.WriteFile(badPath, []byte("id,text\n0;file\n"), 0o600))
+		var badLoad sync.WaitGroup
+		var badErr error
+		_, err := e.runObservedLoad(e.T.Context(), e.writeFile("rows.csv", "id,text\n0,file\n"), groupMapping, false, func(activity string) {
+			if activity == "loading" {
+				badLoad.Wait()
+			}
+			if activity != "checking" {
+				return
+			}
+			shared := e.beginOtherBackfill(&genpinv1.BeginBackfillRequest{Store: featureStore, Name: e.findOpenBackfill(featureStore).Name})
+			cancellation, err := (&genpinv1.EndBackfillRequest{
+				Store: featureStore, BeginGeneration: shared.BeginGeneration, HistoryId: shared.HistoryId, Cancel: true,
+			}).MarshalVT()
+			require.NoError(e.T, err)
+			isDelayed := make(chan struct{}, 1)
+			observed := e.observeWrites(func(data []byte) {
+				if bytes.Contains(data, cancellation) {
+					wait.Notify(isDelayed)
+					time.Sleep(time.Second)
+				}
+			})
+			badLoad.Go(func() {
+				defer observed.Client.Close()
+				_, badErr = observed.runObservedLoad(e.T.Context(), badPath, groupMapping, false, func(string) {})
+			})
+			<-isDelayed
+		})
+		require.NoError(e.T, err)
+		require.Error(e.T, badErr)
+		e.appendEvents(`{"delete_node": {"id": "absent"}}`)
+		require.Equal(e.T, "file", e.readScore("0")["text"])
 	})
 }
