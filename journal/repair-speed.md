@@ -62,6 +62,20 @@ So the CPU times say more than the wall times. No run had a failed read or a vio
 
 **Question, written beforehand.** Loopback has no bandwidth limit and no compression. Does a graph host's rebuild reach half of its link's or its disk's speed under the peak, and fail no read?
 
+Five virtual machines: two graph hosts of 4 cores with caches of 3 GiB, one of 8 cores for the outbox, the coordinator and small features, one for a gateway and the documents, and one for the load. They had 8 million customers,
+whose graph has about 4,200 MiB, and no backups. One TCP connection between the hosts carried 186 MiB/s, and the disk wrote 336. Each version ran once at the peak and rebuilt a host three times, **so the versions did not alternate.**
+
+| | `d64f3d93` | `d257fab3` |
+|---|---|---|
+| From the host's start to its last shard, s | 63, 62, 78 | 23, 24, 23 |
+| MiB/s of keys and values, where 93 is the target | 66, 67, 54 | 183, 179, 182 |
+| Idle cores of the receiver | 1.5 to 1.9 | 0.5 to 0.7 |
+| Reads refused | 24,715, in the third rebuild | 74,484, from 5 s before the first kill until 8 s after it |
+| Violations | 0 | 0 |
+
+The rate meets its target, and the receiver's CPU binds. **The refusals are not explained.** The queue began to grow 7 s before the kill and 24 s after the load, no node logged anything, and the other two rebuilds had none.
+The one gateway had no reserve: round trips had a p99 of 16 to 23 ms, and a second without a rebuild a read p99 of 30 to 420 ms. The restore was not run on separate machines.
+
 ## What stands in the way
 
 - **A rebuild** is bound by the receiver: 13 CPU s/GiB allow 230 MiB/s on three idle cores. Its profile is flat: compressing nodes 20%, growing the index 13%, filling the cache 9%, decoding 10%.
