@@ -117,7 +117,7 @@ def measure_repair(binaries: Path, mode: str, directory: Path) -> None:
     settings = SETTINGS + SMALL_CACHES + ([] if mode == "restore" else [SMALL_FEATURES])
     settings.append(f"cluster_settings.checkpoint.interval={CHECKPOINT_INTERVALS.get(mode, '100h')}")
     command: list[str | Path] = [binaries / "genpin-bench", "run", "--profile", "local-disk", "--json", "--keep-data"]
-    command += ["--reads-per-second", "1000", "--events-per-second", "20000", "--warm-up", "3s", "--duration", "5s"]
+    command += ["--set=reads_per_second=[1000]", "--events-per-second", "20000", "--warm-up", "3s", "--duration", "5s"]
     command += ["--faults", schedule, "--data-directory", directory, *(f"--set={setting}" for setting in settings)]
     benchmark = subprocess.Popen([*command, *sys.argv[3:]], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     assert benchmark.stderr is not None
