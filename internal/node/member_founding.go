@@ -67,8 +67,11 @@ func (n *Node) removeEmptyFileAtFirstHistory(ctx context.Context) {
 // mayFoundCluster reports whether this node has observed no history since its directory was created.
 func (n *Node) mayFoundCluster() bool {
 	_, err := n.FS.Stat(n.getEmptyFilePath())
-	return !errors.Is(err, fs.ErrNotExist) && n.observedHistoryID.Load() == 0
+	return !errors.Is(err, fs.ErrNotExist) && n.observedHistoryID.Load() == 0 && !n.isDiskUsed.Load()
 }
+
+// MarkDiskUsed says that the data directory has data of a history. ExchangeViews shows that only seconds later.
+func (n *Node) MarkDiskUsed() { n.isDiskUsed.Store(true) }
 
 // waitForFileDisks returns once every other node of the cluster file that has a disk has answered and this node
 // cannot found a second cluster, mayFoundCluster no longer holds, or ctx has ended.

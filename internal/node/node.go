@@ -108,6 +108,8 @@ type Node struct {
 	viewRecord ViewRecord
 	// areViewsUnconfirmed is set from the start of an outbox node or coordinator until confirmViews has succeeded.
 	areViewsUnconfirmed atomic.Bool
+	// isDiskUsed is set by MarkDiskUsed.
+	isDiskUsed atomic.Bool
 	// supersedingMembers is set by supersedeHistory.
 	supersedingMembers atomic.Pointer[membership.Cluster]
 

@@ -9,7 +9,7 @@
 **Cause.** The founder asked only whether a node had a newer view. A disk from before the growth has none, but proves that the cluster is not new.
 
 **Fix.** Every data directory now has the file `empty` until its node has seen a history, and `ExchangeViews` reports its absence. A founder that hears of a used disk goes on only if it cannot found: a peer of its set has a used disk too,
-or it knows that its set has changed. Otherwise it waits for the mount. It removes its own file before it founds, so that after a crash it does not take its own cluster for an earlier one.
+or it knows that its set has changed. Otherwise it waits for the mount. A host takes the history from its shards, because the exchange of views can be 2 s later; a first version missed that, and its test passed by luck. The founder removes its own file before it founds, so that after a crash it does not take its own cluster for an earlier one.
 
 **Cost.** A cluster that has lost its whole outbox and its backup location no longer begins a history beside its old hosts, which would have refused it.
 

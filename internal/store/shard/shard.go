@@ -122,6 +122,9 @@ func (s *Shard) GetView() *View { return s.view.Load() }
 
 // setView makes state readable, once the gateways that would misread it are disconnected.
 func (s *Shard) setView(lifetime context.Context, state *genpinv1.ReplicaState) {
+	if state.HistoryId != 0 {
+		s.node.MarkDiskUsed()
+	}
 	s.node.RaiseFormatVersion(state.Control.GetFormatVersion())
 	s.isKnownEmpty.Store(state.Generation == 0)
 	s.view.Store(&View{ReplicaState: state, Lifetime: lifetime})
