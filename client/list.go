@@ -28,6 +28,7 @@ type visitError struct{ error }
 
 // ListItems calls visit for every item of store, until visit fails or ctx ends. The items of each shard are those of
 // minGeneration or of a later generation. After a failover, visit sees some items again. It is called by one goroutine at a time.
+// Unless ctx has a deadline, the call fails once a shard has been unavailable for 30 s.
 func (c *Client) ListItems(ctx context.Context, store genpinv1.Store, minGeneration uint64, visit func(*genpinv1.Item) error) error {
 	request := &genpinv1.ListItemsRequest{Store: store, MinGeneration: minGeneration}
 	return c.listShards(ctx, request, func(response *genpinv1.ListItemsResponse) error {
@@ -100,13 +101,19 @@ type streamingMethod[Request, Response any] func(
 	genpinv1.AppendServiceClient, context.Context, Request, ...grpc.CallOption,
 ) (grpc.ServerStreamingClient[Response], error)
 
-// streamWithFailover repeats a call until one has ended without an error. beginAttempt returns the visitor of each.
+// streamWithFailover is callWithFailover for a stream of responses. beginAttempt returns the visitor of each.
 func streamWithFailover[Request, Response any](
 	ctx context.Context, pool *endpointPool, method streamingMethod[Request, Response], request Request,
 	beginAttempt func() func(*Response) error,
 ) error {
+	_, hasDeadline := ctx.Deadline()
+	var timer failoverTimer
 	for node := pool.pickEndpoint(nil); ; node = pool.pickEndpoint(node) {
-		err := runStreamingCall(ctx, node, method, request, beginAttempt())
+		startTime, hasResponse, visit := time.Now(), false, beginAttempt()
+		err := runStreamingCall(ctx, node, method, request, func(response *Response) error {
+			hasResponse = true
+			return visit(response)
+		})
 		if failure, isVisitError := errors.AsType[visitError](err); isVisitError {
 			return failure.error
 		}
@@ -114,7 +121,12 @@ func streamWithFailover[Request, Response any](
 			return nil
 		}
 		pool.recordFailure(ctx, err)
-		if !pool.canRetry(err) || wait.Sleep(ctx, listRetryDelay) != nil {
+		if !hasResponse {
+			// However long it took, this attempt shows no working shard.
+			startTime = time.Now()
+		}
+		hasExpired := timer.recordFailure(startTime, time.Now()) && !hasDeadline
+		if hasExpired || !pool.canRetry(err) || wait.Sleep(ctx, listRetryDelay) != nil {
 			return err
 		}
 	}

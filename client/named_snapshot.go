@@ -89,7 +89,7 @@ func (c *Client) DeleteSnapshot(ctx context.Context, name string) error {
 }
 
 // ExportShard passes the rows of one shard to the function that beginAttempt returns, until that fails or ctx ends. After a
-// failover it calls beginAttempt again, and repeats all rows.
+// failover it calls beginAttempt again, and repeats all rows. It gives up as ListItems does.
 func (c *Client) ExportShard(
 	ctx context.Context, request *genpinv1.ExportShardRequest, beginAttempt func() (visit func(*genpinv1.ExportShardResponse) error),
 ) error {

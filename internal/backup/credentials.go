@@ -14,7 +14,7 @@ const credentialsLifetime = time.Second
 
 // ConfigureS3Client makes the client of an S3 bucket honor WithTransferProgress, refuse incomplete responses, and pick up
 // rotated credentials: the SDK reads its files only when a client is created. The driver offers no option for these.
-func ConfigureS3Client(bucket *blob.Bucket, bucketURL string) {
+func ConfigureS3Client(bucket *blob.Bucket, bucketURL string, furtherOptions ...func(*s3.Options)) {
 	var client *s3.Client
 	if !bucket.As(&client) {
 		return
@@ -26,6 +26,9 @@ func ConfigureS3Client(bucket *blob.Bucket, bucketURL string) {
 		// An anonymous client has no provider.
 		if options.Credentials != nil {
 			options.Credentials = aws.NewCredentialsCache(reloadingProvider{bucketURL})
+		}
+		for _, apply := range furtherOptions {
+			apply(options)
 		}
 	})
 }

@@ -6,9 +6,14 @@ import (
 	"net/url"
 	"regexp"
 	"strings"
+	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"gocloud.dev/blob"
 )
+
+// fileIdleTimeout ends a stalled request of a load or an export.
+const fileIdleTimeout = 30 * time.Second
 
 var urlSchemePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]*://`)
 
@@ -42,7 +47,9 @@ func OpenFileLocation(ctx context.Context, location string) (FileLocation, error
 	if err != nil {
 		return FileLocation{}, fmt.Errorf("open %s: %w", location, err)
 	}
-	ConfigureS3Client(bucket, parsed.String())
+	ConfigureS3Client(bucket, parsed.String(), func(options *s3.Options) {
+		options.HTTPClient = idleTimeoutClient{options.HTTPClient, fileIdleTimeout}
+	})
 	return FileLocation{Bucket: bucket, BucketName: parsed.Host, Path: key}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/client"
+	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
@@ -58,8 +59,8 @@ func (s *Sink) NewSweeper(ctx context.Context, replacement Replacement) (*Sweepe
 	return sweeper, nil
 }
 
-// NewSweeper lists the replaced items, with everything that the outbox has acknowledged. It waits while a shard is
-// unavailable, so the caller must hold nothing in its source.
+// NewSweeper lists the replaced items, with everything that the outbox has acknowledged. It waits up to 30 s for an
+// unavailable shard, so the caller must hold nothing in its source.
 func NewSweeper(ctx context.Context, cluster *client.Client, replacement Replacement) (*Sweeper, error) {
 	generation, err := cluster.CreateSourceMarker(ctx)
 	if err != nil {
@@ -98,14 +99,23 @@ func NewSweeper(ctx context.Context, cluster *client.Client, replacement Replace
 
 func (s *Sweeper) listItems(ctx context.Context, visit func(key mapping.Key, valueHash uint64) error) error {
 	for _, store := range s.stores {
-		err := s.client.ListItems(ctx, store, s.generation, func(item *genpinv1.Item) error {
-			return visit(mapping.GetItemKey(store, item), item.ValueHash)
-		})
+		visitItem := func(item *genpinv1.Item) error { return visit(mapping.GetItemKey(store, item), item.ValueHash) }
+		err := s.client.ListItems(ctx, store, s.generation, visitItem)
+		// A failure after a copy would repeat all of it.
+		for s.sink != nil && isShardUnavailable(err) && ctx.Err() == nil {
+			s.sink.Logger.Warn("cannot list the cluster's items; retrying", "error", err)
+			err = s.client.ListItems(ctx, store, s.generation, visitItem)
+		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func isShardUnavailable(err error) bool {
+	reason := apierror.GetReason(err)
+	return reason == apierror.StoreUnavailable || reason == apierror.StoreLagging
 }
 
 // KeepKeys records that the copy has the items with keys. It is safe for concurrent use.

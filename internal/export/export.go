@@ -180,8 +180,8 @@ func (e *exporter) exportShard(ctx context.Context, store genpinv1.Store, shard 
 		case shardCounts <- response.ShardCount:
 		default:
 		}
-		files = newShardFiles(ctx, e.bucket, fmt.Sprintf("%s-%05d.parquet", apierror.GetStoreName(store), shard))
-		decoder = newRowDecoder(store, response.Schema, files)
+		decoder = newRowDecoder(ctx, e.bucket, store, shard, response.Schema)
+		files = decoder.files
 		return nil
 	}
 	request := &genpinv1.ExportShardRequest{LeaseToken: e.Snapshot.LeaseToken, Store: store, Shard: shard}

@@ -9,8 +9,17 @@ import (
 	"gocloud.dev/blob"
 )
 
-// maxBufferedBytes of a shard's rows end the row groups of all its files, which bounds its memory.
-const maxBufferedBytes = 64 << 20
+const (
+	// maxBufferedBytes of a shard's rows end the row groups of all its files, which bounds its memory.
+	maxBufferedBytes = 64 << 20
+	// A null feature has no stored bytes, so values are counted too. maxPendingValueCount of them are passed to the
+	// writers, whose pages take about a byte for valuesPerByte nulls.
+	maxPendingValueCount = 1 << 18
+	valuesPerByte        = 16
+	// The open pages of a shard's columns share maxOpenPageBytes, but each has at least minPageBytes.
+	maxOpenPageBytes = 16 << 20
+	minPageBytes     = 2 << 10
+)
 
 // column is one column of a table. Its node is a leaf, an optional leaf, or an optional list of leaves.
 type column struct {
@@ -90,11 +99,18 @@ type shardFiles struct {
 	byDirectory map[string]*tableFile
 	// bufferedBytes is the size of the rows since the last row group.
 	bufferedBytes int
+	// pendingValueCount counts the features that were added since writeValues.
+	pendingValueCount int
+	pageBytes         int
 }
 
-func newShardFiles(ctx context.Context, bucket *blob.Bucket, fileName string) *shardFiles {
+// newShardFiles takes the number of features that the files may have.
+func newShardFiles(ctx context.Context, bucket *blob.Bucket, fileName string, featureCount int) *shardFiles {
 	ctx, cancel := context.WithCancel(ctx)
-	return &shardFiles{ctx: ctx, cancel: cancel, bucket: bucket, fileName: fileName, byDirectory: map[string]*tableFile{}}
+	return &shardFiles{
+		ctx: ctx, cancel: cancel, bucket: bucket, fileName: fileName, byDirectory: map[string]*tableFile{},
+		pageBytes: min(max(maxOpenPageBytes/max(featureCount, 1), minPageBytes), parquet.DefaultPageBufferSize),
+	}
 }
 
 // getFile begins the file of directory, with columns, if there is none.
@@ -118,14 +134,24 @@ func (s *shardFiles) getFile(directory string, columns []column) (*tableFile, er
 	for _, added := range columns {
 		file.leafIndexes = append(file.leafIndexes, indexByName[added.name])
 	}
-	file.writer = parquet.NewGenericWriter[any](output, parquet.NewSchema("genpin", group), parquet.Compression(&parquet.Snappy))
+	file.writer = parquet.NewGenericWriter[any](output, parquet.NewSchema("genpin", group), parquet.Compression(&parquet.Snappy),
+		parquet.PageBufferSize(s.pageBytes), parquet.ColumnPageBuffers(parquet.NewChunkBufferPool(s.pageBytes)))
 	s.byDirectory[directory] = file
 	return file, nil
 }
 
+// countFeatures records a row with featureCount values.
+func (s *shardFiles) countFeatures(featureCount int) error {
+	if s.pendingValueCount += featureCount; s.pendingValueCount < maxPendingValueCount {
+		return nil
+	}
+	return s.writeValues(0)
+}
+
 // writeValues passes the added rows, which have byteCount bytes, to the files' writers.
 func (s *shardFiles) writeValues(byteCount int) error {
-	s.bufferedBytes += byteCount
+	s.bufferedBytes += byteCount + s.pendingValueCount/valuesPerByte
+	s.pendingValueCount = 0
 	endsRowGroups := s.bufferedBytes >= maxBufferedBytes
 	if endsRowGroups {
 		s.bufferedBytes = 0

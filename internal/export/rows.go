@@ -2,6 +2,7 @@ package export
 
 import (
 	"bytes"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/parquet-go/parquet-go"
+	"gocloud.dev/blob"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -74,7 +76,14 @@ type rowDecoder struct {
 	properties []byte
 }
 
-func newRowDecoder(store genpinv1.Store, current *genpinv1.Schema, files *shardFiles) *rowDecoder {
+func newRowDecoder(ctx context.Context, bucket *blob.Bucket, store genpinv1.Store, shard uint32, current *genpinv1.Schema) *rowDecoder {
+	featureCount := 0
+	if store == genpinv1.Store_STORE_FEATURE {
+		for _, group := range current.FeatureGroups {
+			featureCount += len(group.Columns)
+		}
+	}
+	files := newShardFiles(ctx, bucket, fmt.Sprintf("%s-%05d.parquet", apierror.GetStoreName(store), shard), featureCount)
 	return &rowDecoder{store: store, schema: schema.NewIndex(current), files: files, fileByGroup: map[*schema.Group]*tableFile{}}
 }
 
@@ -186,7 +195,7 @@ func (d *rowDecoder) addFeatures(group *schema.Group, version storekit.Version) 
 		}
 	}
 	file.endRow()
-	return nil
+	return d.files.countFeatures(len(file.values))
 }
 
 func newFeatureValue(columnType genpinv1.ColumnType, cell *row.Cell) parquet.Value {

@@ -201,3 +201,21 @@ func TestExportWorksUnderTheShortestErasureDeadline(t *testing.T) {
 		require.Len(c.T, e.readTable(filepath.Join(directory, "nodes")), 1)
 	})
 }
+
+// K1412
+func TestExportAndListingFailWhileAShardIsDown(t *testing.T) {
+	runEntityTest(t, func(e entityTest) {
+		e.Kill(e.ListNodes("graph")...)
+		_, err := e.RunCommand("export "+filepath.Join(e.Platform.Directory, "export"), "")
+		require.ErrorContains(e.T, err, "graph")
+		list, err := e.Client.ListSnapshots(e.T.Context())
+		require.NoError(e.T, err)
+		require.Empty(e.T, list.Snapshots)
+
+		ctx, cancel := context.WithCancel(e.T.Context())
+		defer time.AfterFunc(simulation.RecoveryTimeout, cancel).Stop()
+		err = e.Client.ListItems(ctx, genpinv1.Store_STORE_GRAPH, 1, func(*genpinv1.Item) error { return nil })
+		require.NoError(e.T, ctx.Err())
+		require.ErrorContains(e.T, err, "graph")
+	})
+}
