@@ -38,9 +38,10 @@ const (
 	defaultSegmentBytes = 1 << offsetBits
 )
 
-// DiskPool is what the disk engines of one host share: the cache of blocks, and the reader of their files.
+// DiskPool is what the disk engines of one host share: the caches of blocks and of open files, and the reader of those.
 type DiskPool struct {
 	cache  *blockcache.Cache
+	files  *fileCache
 	reader *blockio.Reader
 	// readCounts is indexed by ReadPurpose.
 	readCounts [ReadPurposeCount]atomic.Uint64
@@ -48,7 +49,7 @@ type DiskPool struct {
 
 // NewDiskPool returns a pool whose cache holds up to cacheBytes. The caller must close it after its engines.
 func NewDiskPool(cacheBytes int64) *DiskPool {
-	return &DiskPool{cache: blockcache.New(cacheBytes), reader: blockio.NewReader()}
+	return &DiskPool{cache: blockcache.New(cacheBytes), files: newFileCache(), reader: blockio.NewReader()}
 }
 
 // UsesIOURing reports whether the kernel allows io_uring.
@@ -328,7 +329,7 @@ func (e *DiskEngine) Close() error {
 		errs = append(errs, table.engine.Close())
 	}
 	for _, listed := range view.segments {
-		listed.release()
+		e.closeSegment(listed)
 	}
 	return errors.Join(errs...)
 }

@@ -157,7 +157,7 @@ func (f *Flush) RemoveObsoleteFiles() (err error) {
 		}
 	})
 	for _, s := range f.obsolete {
-		s.release()
+		e.closeSegment(s)
 		err = errors.Join(err, e.fs.Remove(e.getSegmentPath(s.number)))
 	}
 	if err == nil {

@@ -149,13 +149,12 @@ func (e *DiskEngine) LoadManifest(manifest []byte) error {
 	return e.loadIndex(slices.DeleteFunc(segments, func(s *segment) bool { return s.isHistory }))
 }
 
+// openSegment checks that the file of s exists.
 func (e *DiskEngine) openSegment(s *segment) error {
-	file, err := e.fs.Open(e.getSegmentPath(s.number))
-	if isDamage(err) {
-		return e.recordDamage(s.number, err.Error())
-	}
+	s.cacheID = lastCacheID.Add(1)
+	file, err := e.acquireFile(s)
 	if err == nil {
-		s.attachFile(file)
+		file.release()
 	}
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,9 +32,9 @@ type segment struct {
 	number uint32
 	// cacheID is unique in the process.
 	cacheID uint64
-	file    vfs.File
-	// referenceCount counts the view and the reads in progress. The file is closed when it reaches 0.
-	referenceCount atomic.Int32
+	// fileMutex guards isClosed, and the segment's entry in the fileCache.
+	fileMutex sync.Mutex
+	isClosed  bool
 
 	isHistory bool
 	// byteCount is the size of the file, and footerOffset the start of its last block.
@@ -65,31 +66,7 @@ func (e *DiskEngine) getSegmentPath(number uint32) string {
 	return e.fs.PathJoin(e.directory, fmt.Sprintf("%08x%s", number, segmentSuffix))
 }
 
-// attachFile makes s the owner of file, with one reference.
-func (s *segment) attachFile(file vfs.File) {
-	blockio.BypassPageCache(file)
-	s.file = file
-	s.cacheID = lastCacheID.Add(1)
-	s.referenceCount.Store(1)
-}
-
 func (s *segment) getCacheKey(offset int) uint64 { return s.cacheID<<cacheOffsetBits | uint64(offset) }
-
-// acquire reports whether the file is open, and if so keeps it open until release.
-func (s *segment) acquire() bool {
-	for count := s.referenceCount.Load(); count > 0; count = s.referenceCount.Load() {
-		if s.referenceCount.CompareAndSwap(count, count+1) {
-			return true
-		}
-	}
-	return false
-}
-
-func (s *segment) release() {
-	if s.referenceCount.Add(-1) == 0 {
-		_ = s.file.Close() // Its contents are synced or abandoned.
-	}
-}
 
 // A footer is a version byte, with dictionaryFooterVersion the dictionary as a field, and a sequence of items. An item is a uvarint, with its kind in the lowest two bits and its
 // argument above, and then its bucket unless it is of historyItem.
@@ -166,6 +143,7 @@ type segmentWriter struct {
 	isHistory bool
 
 	segment *segment
+	file    *segmentFile
 	// buffer is aligned, and holds the bytes from segment.byteCount on.
 	buffer []byte
 	// footer has the items so far.
@@ -195,7 +173,8 @@ func (w *segmentWriter) beginSegment(filterGeneration uint64) error {
 		file, err := e.fs.Create(e.getSegmentPath(e.lastSegmentNumber), vfs.WriteCategoryUnspecified)
 		if err == nil {
 			w.segment = &segment{number: e.lastSegmentNumber, isHistory: w.isHistory, filterGeneration: filterGeneration}
-			w.segment.attachFile(file)
+			w.segment.cacheID = lastCacheID.Add(1)
+			w.file = newSegmentFile(file)
 		}
 		return err
 	})
@@ -245,7 +224,7 @@ func (w *segmentWriter) writeBuffer() error {
 	padded := w.buffer[:blockio.AlignUp(len(w.buffer))]
 	clear(padded[len(w.buffer):])
 	err := w.retry(func() error {
-		_, err := w.segment.file.WriteAt(padded, w.segment.byteCount)
+		_, err := w.file.WriteAt(padded, w.segment.byteCount)
 		return err
 	})
 	w.segment.byteCount += int64(len(padded))
@@ -273,9 +252,10 @@ func (w *segmentWriter) finishSegment() error {
 		return err
 	}
 	// A failed fsync is never repeated, because the kernel may have dropped the data.
-	if err := finished.file.Sync(); err != nil {
+	if err := w.file.Sync(); err != nil {
 		return err
 	}
+	w.engine.pool.files.Add(finished, w.file)
 	w.engine.changeView(func(next *diskView) { next.segments[finished.number] = finished })
 	w.segment = nil
 	return nil
@@ -288,7 +268,7 @@ func (w *segmentWriter) close() {
 		w.buffer = nil
 	}
 	if w.segment != nil {
-		w.segment.release()
+		w.file.release()
 		w.segment = nil
 	}
 }

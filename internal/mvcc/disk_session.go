@@ -20,6 +20,8 @@ const (
 	// Blocks at most maxGapBytes apart are read together, up to maxReadBytes.
 	maxGapBytes  = 8 << 10
 	maxReadBytes = 256 << 10
+	// maxSessionFileCount bounds the files that a session keeps open beyond the fileCache.
+	maxSessionFileCount = 128
 	// maxRetainedSessionBytes keeps the buffers of an unusually large read from being reused.
 	maxRetainedSessionBytes = 1 << 20
 )
@@ -79,7 +81,9 @@ type DiskSession struct {
 	loaded   map[uint64][]byte
 	payloads []byte
 	requests []blockio.Request
-	readers  []sessionReader
+	// files are those of requests.
+	files   []*segmentFile
+	readers []sessionReader
 
 	readScratch
 }
@@ -89,7 +93,7 @@ type blockRead struct {
 	engine          *DiskEngine
 	segment         *segment
 	offset, maxSize int
-	// requestIndex is the index of its read in DiskSession.requests.
+	// requestIndex is the index of its read in DiskSession.requests, or -1 if its file could not be acquired.
 	requestIndex int
 }
 
@@ -208,9 +212,6 @@ func (s *DiskSession) LoadMissedBlocks() { _ = s.loadPending() }
 // It returns any other error.
 func (s *DiskSession) loadPending() (err error) {
 	defer s.clearPending()
-	slices.SortFunc(s.pending, func(a, b blockRead) int { return cmp.Compare(a.getCacheKey(), b.getCacheKey()) })
-	s.pending = slices.CompactFunc(s.pending, func(a, b blockRead) bool { return a.getCacheKey() == b.getCacheKey() })
-	s.pending = slices.DeleteFunc(s.pending, func(read blockRead) bool { return !read.segment.acquire() })
 	if len(s.pending) == 0 {
 		return nil
 	}
@@ -220,54 +221,84 @@ func (s *DiskSession) loadPending() (err error) {
 	if s.loaded == nil {
 		s.loaded = map[uint64][]byte{}
 	}
-	s.planRequests()
-	pool := s.pending[0].engine.pool
+	slices.SortFunc(s.pending, func(a, b blockRead) int { return cmp.Compare(a.getCacheKey(), b.getCacheKey()) })
+	s.pending = slices.CompactFunc(s.pending, func(a, b blockRead) bool { return a.getCacheKey() == b.getCacheKey() })
+	for reads := s.pending; len(reads) > 0; {
+		readCount, planErr := s.planRequests(reads)
+		err = cmp.Or(err, planErr, s.readBlocks(reads[:readCount]))
+		reads = reads[readCount:]
+	}
+	return err
+}
+
+// readBlocks performs requests, which planRequests has set for reads, and releases their files and buffers.
+func (s *DiskSession) readBlocks(reads []blockRead) (err error) {
+	pool := reads[0].engine.pool
 	pool.readCounts[s.purpose].Add(uint64(len(s.requests)))
 	pool.reader.ReadAll(s.requests, s.purpose.getMaxBytesInFlight(len(s.requests)))
-	for index := range s.pending {
-		read := &s.pending[index]
-		err = cmp.Or(s.acceptBlock(read, &s.requests[read.requestIndex]), err)
-		read.segment.release()
+	for index := range reads {
+		if read := &reads[index]; read.requestIndex >= 0 {
+			err = cmp.Or(s.acceptBlock(read, &s.requests[read.requestIndex]), err)
+		}
+	}
+	for _, file := range s.files {
+		file.release()
 	}
 	for index := range s.requests {
 		blockio.ReleaseBuffer(s.requests[index].Buffer)
 	}
+	clear(s.files)
 	clear(s.requests)
+	s.files, s.requests = s.files[:0], s.requests[:0]
 	return err
 }
 
-// planRequests sets requests to aligned reads that cover the pending blocks, which must be sorted.
-func (s *DiskSession) planRequests() {
-	s.requests = s.requests[:0]
-	for reads := s.pending; len(reads) > 0; {
-		source := reads[0].segment
+// planRequests sets files and requests for the first readCount of reads, which must be sorted.
+func (s *DiskSession) planRequests(reads []blockRead) (readCount int, err error) {
+	for readCount < len(reads) && len(s.files) < maxSessionFileCount {
+		first := readCount
+		for ; readCount < len(reads) && reads[readCount].segment == reads[first].segment; readCount++ {
+			reads[readCount].requestIndex = -1
+		}
+		file, openErr := reads[first].engine.acquireFile(reads[first].segment)
+		err = cmp.Or(err, openErr)
+		if file != nil {
+			s.files = append(s.files, file)
+			s.addRequests(file, reads[first:readCount])
+		}
+	}
+	return readCount, err
+}
+
+// addRequests adds aligned reads of file that cover reads.
+func (s *DiskSession) addRequests(file *segmentFile, reads []blockRead) {
+	for len(reads) > 0 {
 		start := reads[0].offset &^ (blockio.Alignment - 1)
 		end := start
-		for len(reads) > 0 {
+		for len(reads) > 0 && reads[0].offset <= end+maxGapBytes && end-start < maxReadBytes {
 			read := &reads[0]
-			isNear := read.segment == source && read.offset <= end+maxGapBytes
-			if !isNear || end-start >= maxReadBytes {
-				break
-			}
-			end = max(end, min(blockio.AlignUp(read.offset+read.maxSize), int(source.byteCount)))
+			end = max(end, min(blockio.AlignUp(read.offset+read.maxSize), int(read.segment.byteCount)))
 			read.requestIndex = len(s.requests)
 			reads = reads[1:]
 		}
-		buffer := blockio.AcquireBuffer(end - start)
-		s.requests = append(s.requests, blockio.Request{File: source.file, Offset: int64(start), Buffer: buffer})
+		s.requests = append(s.requests, blockio.Request{File: file.File, Offset: int64(start), Buffer: blockio.AcquireBuffer(end - start)})
 	}
 }
 
-// readRange reads the bytes of source from start to end, without the cache. isRead is false if source is nil or gone.
-// Otherwise the caller must release the buffer of the result, whose error decodeReadBlock reports.
+// readRange reads the bytes of source from start to end, without the cache. isRead is false if source is nil, gone or
+// cannot be opened. Otherwise the caller must release the buffer of the result, whose error decodeReadBlock reports.
 func (s *DiskSession) readRange(e *DiskEngine, source *segment, start, end int) (_ blockio.Request, isRead bool) {
-	if source == nil || !source.acquire() {
+	if source == nil {
 		return blockio.Request{}, false
 	}
-	defer source.release()
+	file, _ := e.acquireFile(source) // The caller then reads each block, and gets the error.
+	if file == nil {
+		return blockio.Request{}, false
+	}
+	defer file.release()
 	start &^= blockio.Alignment - 1
 	buffer := blockio.AcquireBuffer(min(blockio.AlignUp(end), int(source.byteCount)) - start)
-	requests := []blockio.Request{{File: source.file, Offset: int64(start), Buffer: buffer}}
+	requests := []blockio.Request{{File: file.File, Offset: int64(start), Buffer: buffer}}
 	e.pool.readCounts[s.purpose].Add(1)
 	e.pool.reader.ReadAll(requests, len(buffer))
 	return requests[0], true

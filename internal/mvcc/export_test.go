@@ -8,6 +8,9 @@ import (
 // hash bits of hashMask, so that small tests build deep trees and collisions.
 func NewStressedMemoryEngine(hashMask uint64) Engine { return newMemoryEngine(48, hashMask) }
 
+// LimitOpenFiles makes the pool cache at most fileCount files.
+func (p *DiskPool) LimitOpenFiles(fileCount int) { p.files.Resize(fileCount) }
+
 // NewStressedDiskEngine returns a disk engine with tiny nodes and segments, and 64 buckets.
 func NewStressedDiskEngine(pool *DiskPool, fs vfs.FS, directory string) *DiskEngine {
 	e := NewDiskEngine(pool, fs, directory)
