@@ -41,5 +41,4 @@ A request names reversed hops by number and keeps the type's name, so write sets
 - A mark whose target id is a surrogate is found only from its source.
 - A restore with `--keep-later-writes` skips the unarchived writes of one set. A backfill that ended after them is repeated,
   [without the chunks that followed them](bugs/bug-k1310-kept-writes-keep-decisions.md).
-- An interrupted shard is copied again from its start, because a checkpoint has no order of keys to resume in. That rewrites rows, so the history budget can
-  pause it, and a long pause ends the transfer again. Not measured: the backfill of a graph whose shards come near that budget.
+- After a failover of the outbox the current shard is copied again from its start, [once](bugs/bug-k1397-reverse-backfill-never-ends.md).

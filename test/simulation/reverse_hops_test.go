@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -267,5 +268,48 @@ func TestEdgeTypesBecomeReversibleUnderLoadAndFaults(t *testing.T) {
 		require.Zero(c.T, report.CountViolations(), "%v", report)
 		require.NotZero(c.T, report.Coverage["steps of reverse hops"], "%v", report)
 		require.NotZero(c.T, report.Coverage["reads of incomplete reverse edges"], "%v", report)
+	})
+}
+
+// K1397
+func TestBackfillOfReverseEdgesAdvancesBetweenInterruptedScans(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it stores 32 MiB on each node")
+	}
+	t.Parallel()
+	shape := simulation.DefaultShape
+	shape.GraphShardCount, shape.GraphShardsPerHost = 1, 1
+	options := simulation.Options{Shape: shape, Configure: func(config *cluster.Config) { config.Outbox.BackfillEventsPerSecond = 50 }}
+	simulation.Run(t, options, func(c *simulation.Cluster) {
+		// The shard is larger than the buffers of a transfer, and takes 20 s to stage.
+		const edgeCount, edgesPerAppend = 1000, 50
+		e := entityTest{c}
+		note := strings.Repeat("x", 32<<10)
+		var expectedIDs, events []string
+		for index := range edgeCount {
+			id := fmt.Sprintf("owner-%04d", index)
+			expectedIDs = append(expectedIDs, id)
+			events = append(events, fmt.Sprintf(`{"put_node": {"id": %q, "type": "entity"}}`, id), fmt.Sprintf(`{"put_node": {"id": "%s-0", "type": "entity"}}`, id),
+				fmt.Sprintf(`{"put_edge": {"source_id": %q, "type": "owns", "target_id": "%[1]s-0", "properties": {"note": %q}}}`, id, note))
+			if (index+1)%edgesPerAppend == 0 {
+				e.appendEvents(events...)
+				events = nil
+			}
+		}
+		e.declareReversible()
+		for interruptionCount := 0; ; interruptionCount++ {
+			time.Sleep(2 * time.Second)
+			if _, err := e.read(ownersRequest, "ann", ""); err == nil {
+				require.NotZero(c.T, interruptionCount)
+				break
+			}
+			require.Less(c.T, interruptionCount, 20, "the backfill does not end")
+			c.Kill("graph")
+			c.Start("graph")
+			c.WaitUntilServing("graph")
+		}
+		for _, id := range expectedIDs {
+			require.Equal(c.T, []string{id}, e.listOwners(id+"-0", ""))
+		}
 	})
 }

@@ -2,7 +2,6 @@ package backfill
 
 import (
 	"context"
-	"hash/maphash"
 	"slices"
 
 	"golang.org/x/sync/semaphore"
@@ -23,16 +22,13 @@ type ReadLog func(
 	ctx context.Context, set int, store genpinv1.Store, afterGeneration, throughGeneration uint64, visit func(*genpinv1.SubscribeResponse) error,
 ) error
 
-// rowDigest identifies a key and a subkey within one earlierWrites.
-type rowDigest [2]uint64
-
 // earlierWrites has the rows that live events have changed, and the keys that they have erased, after a backfill's
 // source marker and up to its begin generation. A store protects only the later ones, so these are left out of the chunks.
 //
 // It is derived from the log, so each leader of the bulk partition reads it again.
 type earlierWrites struct {
 	backfill *outboxpb.BackfillRecord
-	seeds    [2]maphash.Seed
+	rowHasher
 
 	// lock guards the other fields until readLog has succeeded. They are constant from then on.
 	lock *semaphore.Weighted
@@ -44,7 +40,7 @@ type earlierWrites struct {
 
 func newEarlierWrites(backfill *outboxpb.BackfillRecord, setCount int) *earlierWrites {
 	return &earlierWrites{
-		backfill: backfill, seeds: [2]maphash.Seed{maphash.MakeSeed(), maphash.MakeSeed()}, lock: semaphore.NewWeighted(1),
+		backfill: backfill, rowHasher: newRowHasher(), lock: semaphore.NewWeighted(1),
 		readGenerations: slices.Repeat([]uint64{backfill.SourceMarker}, setCount), digests: map[rowDigest]struct{}{},
 	}
 }
@@ -124,13 +120,6 @@ func (w *earlierWrites) addSlice(slice *genpinv1.GenerationSlice, current *schem
 // isReplacedSince reports whether a replacement has removed the live writes of generation from group.
 func isReplacedSince(group *schema.Group, generation uint64) bool {
 	return slices.ContainsFunc(group.Replacements, func(r *genpinv1.GroupReplacement) bool { return r.SwitchGeneration >= generation })
-}
-
-func (w *earlierWrites) computeDigest(key, subkey []byte) (digest rowDigest) {
-	for index, seed := range w.seeds {
-		digest[index] = maphash.Comparable(seed, [2]uint64{maphash.Bytes(seed, key), maphash.Bytes(seed, subkey)})
-	}
-	return digest
 }
 
 // overrides reports whether the row of mutation has changed, or one of its owners was erased.

@@ -52,6 +52,7 @@ type deriveMutation func(storekit.Version) *genpinv1.Mutation
 // backfill, and the bulk partition's leader stages it. Only a node of set 0 calls it.
 func (s *Service) RunInternalBackfills(ctx context.Context, logger *slog.Logger, store genpinv1.Store, scan ScanShard) error {
 	failureText := fmt.Sprintf("cannot run the internal backfill of the %s store", apierror.GetStoreName(store))
+	var progress shardProgress
 	return wait.Repeat(ctx, logger, internalPollInterval, failureText, func() (err error) {
 		head := s.config.Cuts.GetHead()
 		if sequencer.NeedsInternalBackfill(head.Cut, head.SchemaIndex.Schema, store) && s.config.SequencerRoute.IsLocalLeader() {
@@ -66,9 +67,10 @@ func (s *Service) RunInternalBackfills(ctx context.Context, logger *slog.Logger,
 		}
 		backfill := sequencer.FindInternalBackfill(head.Cut, store)
 		if backfill == nil || !s.config.BulkRoute.IsLocalLeader() {
+			progress = shardProgress{}
 			return nil
 		}
-		return s.resumeInternalBackfill(ctx, backfill, newDerivation(backfill, head.SchemaIndex), scan)
+		return s.resumeInternalBackfill(ctx, backfill, newDerivation(backfill, head.SchemaIndex), scan, &progress)
 	})
 }
 
@@ -91,10 +93,18 @@ func newDerivation(backfill *outboxpb.BackfillRecord, current *schema.Index) der
 	}
 }
 
+// shardProgress is what this process has staged of one shard. It holds only while the backfill is at position.
+type shardProgress struct {
+	position stagingPosition
+	rows     stagedRows
+}
+
+type stagingPosition struct{ beginGeneration, completeShardCount, stagedEventCount uint64 }
+
 // resumeInternalBackfill stages the shards that the backfill lacks, and then its end. Its resume position is the number
 // of complete shards.
 func (s *Service) resumeInternalBackfill(
-	ctx context.Context, backfill *outboxpb.BackfillRecord, derive deriveMutation, scan ScanShard,
+	ctx context.Context, backfill *outboxpb.BackfillRecord, derive deriveMutation, scan ScanShard, progress *shardProgress,
 ) error {
 	if _, err := s.config.Cuts.SyncHead(ctx); err != nil {
 		return err
@@ -104,9 +114,14 @@ func (s *Service) resumeInternalBackfill(
 		return err
 	}
 	store := backfill.Store
-	stager := internalStager{service: s, store: store, beginGeneration: backfill.BeginGeneration, derive: derive}
+	stager := internalStager{service: s, store: store, derive: derive, progress: progress}
+	stager.stagingPosition = stagingPosition{beginGeneration: backfill.BeginGeneration, stagedEventCount: state.StagedEventCount}
 	stager.completeShardCount, _ = binary.Uvarint(state.ResumePosition)
 	for stager.completeShardCount < uint64(s.config.Layout.GetShardCount(store)) {
+		if progress.position != stager.stagingPosition {
+			*progress = shardProgress{position: stager.stagingPosition, rows: stagedRows{hasher: newRowHasher()}}
+		}
+		progress.rows.beginScan()
 		shard := uint32(stager.completeShardCount)
 		err := scan(ctx, store, shard, backfill.BeginGeneration, func(row storekit.Version) error { return stager.addRow(ctx, row) })
 		if err == nil {
@@ -122,11 +137,11 @@ func (s *Service) resumeInternalBackfill(
 
 // internalStager collects derived mutations into chunks. It must not be used after an error.
 type internalStager struct {
-	service            *Service
-	beginGeneration    uint64
-	store              genpinv1.Store
-	derive             deriveMutation
-	completeShardCount uint64
+	stagingPosition
+	service  *Service
+	store    genpinv1.Store
+	derive   deriveMutation
+	progress *shardProgress
 
 	body entry.Builder
 	// mutationCount and rowCount are those since the previous chunk.
@@ -136,7 +151,7 @@ type internalStager struct {
 
 func (r *internalStager) addRow(ctx context.Context, row storekit.Version) error {
 	r.rowCount++
-	if mutation := r.derive(row); mutation != nil {
+	if mutation := r.derive(row); mutation != nil && r.progress.rows.addRow(row.Key, row.Subkey) {
 		r.mutationCount++
 		if err := r.body.AddMutation(r.service.config.Layout.GetKeyIndex(r.store, mutation.Key), mutation); err != nil {
 			return err
@@ -169,11 +184,17 @@ func (r *internalStager) stageChunk(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.config.Faults.Reach("outbox.before_chunk_acknowledgement")
+	if err := confirm(ctx); err != nil {
+		return err
+	}
+	r.stagedEventCount += r.mutationCount
+	r.progress.position.stagedEventCount = r.stagedEventCount
+	r.progress.rows.commitRows()
 	r.body.Reset()
 	r.mutationCount = 0
 	r.rowCount = 0
-	s.config.Faults.Reach("outbox.before_chunk_acknowledgement")
-	return confirm(ctx)
+	return nil
 }
 
 // waitForInternalBackfill waits briefly while store has an open internal backfill. That of a small store then does not
