@@ -15,6 +15,7 @@ import (
 
 // CreateSnapshot keeps the generation of leaseToken readable for ttl, or with an empty one the newest. Any process can read
 // it with the result's LeaseToken. Repeating the call with that token sets the snapshot's remaining time to ttl.
+// ttl is at most a quarter of erasure_deadline. The snapshot fails earlier if its history outgrows a store's history_budget.
 func (c *Client) CreateSnapshot(ctx context.Context, name, leaseToken string, ttl time.Duration) (*genpinv1.NamedSnapshot, error) {
 	if leaseToken == "" {
 		var err error
