@@ -71,7 +71,7 @@ type Backend interface {
 
 // Searcher is the additional method of a Backend of the document store.
 type Searcher interface {
-	// Search returns one result for each query, in order.
+	// Search returns one result for each query, in order. ctx ends once nobody waits for them.
 	Search(ctx context.Context, queries []*genpinv1.SearchQuery) []SearchResult
 }
 
@@ -84,7 +84,9 @@ type SearchResult struct {
 	MissingVectorCount uint64
 	// KeywordWeights is nil, except in the built-in engines' results for a query with a text.
 	KeywordWeights *genpinv1.KeywordWeights
-	Err            error
+	// IsDeclined may be set only for a query with is_declinable.
+	IsDeclined bool
+	Err        error
 	// Release is optional. The replica calls it at most once, after its last use of Hits, so that their memory can be reused.
 	Release func()
 }

@@ -21,4 +21,7 @@
 // for the rows whose sums they can take to the k-th best score (MaxScore, by Turtle and Flood). Their bound is that of
 // one occurrence at the row's length, because their few repetitions are added like a rare term. A frequent term is
 // added too if those that are probed could make a hit alone (scan.go). See journal/keyword-search.md.
+//
+// A search scans a copy of a segment's state, so it never delays an insert by more than that copy. It counts its work, and
+// lets its caller pause or end it (Query.Yield).
 package keyword

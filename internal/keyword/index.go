@@ -5,6 +5,9 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/bilmora/genpin/internal/predicate"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
 // Row is a version of a document.
@@ -40,6 +43,7 @@ type Index struct {
 	purgedFloor uint64
 	// Scratch memory.
 	tokenizer tokenizer
+	parser    predicate.Parser
 	key       []byte
 	encoded   []byte
 	counts    []uint8
@@ -98,13 +102,13 @@ func (x *Index) haveTermsChanged(text []byte) bool {
 	// An ASCII text gets here only from its first long term on, and has changed anyway.
 	wordCount := x.tokenizer.visitTerms(text, func(term []byte) {
 		if x.tokenizer.dependsOnRules {
-			current = appendSized(current, term)
+			current = wire.AppendSized(current, term)
 		}
 	})
 	if !x.tokenizer.dependsOnRules {
 		return false
 	}
-	previousWordCount := (&tokenizer{rules: Format4Rules}).visitTerms(text, func(term []byte) { previous = appendSized(previous, term) })
+	previousWordCount := (&tokenizer{rules: Format4Rules}).visitTerms(text, func(term []byte) { previous = wire.AppendSized(previous, term) })
 	return wordCount != previousWordCount || !bytes.Equal(current, previous)
 }
 
@@ -122,11 +126,11 @@ func (x *Index) appendRow(tail *segment, added Row, hasVariant bool) {
 	wordCount := x.tokenizer.visitTerms(added.Text, func(term []byte) { countKey(termKind, term) })
 	length := encodeLength(wordCount)
 	countKey(idKind, added.ID)
-	x.encoded = appendTextSummary(appendSized(x.encoded[:0], added.ID), textSummary{wordCount, hasVariant})
-	x.encoded = appendSized(x.encoded, added.Properties)
+	x.encoded = appendTextSummary(wire.AppendSized(x.encoded[:0], added.ID), textSummary{wordCount, hasVariant})
+	x.encoded = wire.AppendSized(x.encoded, x.parser.ParseProperties(added.Properties))
 	for _, label := range added.Labels {
 		countKey(labelKind, label)
-		x.encoded = appendSized(x.encoded, label)
+		x.encoded = wire.AppendSized(x.encoded, label)
 	}
 	for _, index := range x.counted {
 		tail.appendPosting(&tail.lists[index], newPosting(len(tail.rows), x.counts[index], length))

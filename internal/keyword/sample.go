@@ -1,6 +1,10 @@
 package keyword
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+
+	"github.com/bilmora/genpin/internal/wire"
+)
 
 // CountLiveRows returns the number of rows that are not deleted.
 func (x *Index) CountLiveRows() (count int) {
@@ -17,8 +21,10 @@ func (x *Index) SampleIDs(limit int) (ids [][]byte) {
 	liveCount := 0
 	for _, s := range x.listSegments() {
 		s.mutex.RLock()
-		for index := range s.rows {
-			if s.rows[index].deleted.Load() != notDeleted {
+		table := s.rowTable
+		s.mutex.RUnlock()
+		for index := range table.rows {
+			if table.rows[index].deleted.Load() != notDeleted {
 				continue
 			}
 			liveCount++
@@ -30,10 +36,9 @@ func (x *Index) SampleIDs(limit int) (ids [][]byte) {
 				if liveCount <= limit {
 					ids[liveCount-1] = ids[slot]
 				}
-				ids[slot], _ = cutSized(s.getRowBytes(index))
+				ids[slot], _ = wire.CutSized(table.getRowBytes(index))
 			}
 		}
-		s.mutex.RUnlock()
 	}
 	return ids
 }

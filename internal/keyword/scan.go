@@ -83,24 +83,26 @@ func (s *search) scanRange(first, end int, narrowest *labelSet) {
 	}
 	s.openCursors(first, addedCount)
 	rest := s.remainders[addedCount]
-	for length := range s.maxExcludedSums[:int(s.segment.maxLength)+1] {
+	for length := range s.maxExcludedSums[:int(s.table.maxLength)+1] {
 		bound := rest.computeBound(s.shares, lengthCode(length))
 		s.maxExcludedSums[length] = max(s.threshold-1, bound) - bound
 	}
 	s.candidates = s.candidates[:0]
 	for first < end {
 		windowEnd := min(first-first%windowRows+windowRows, end)
-		s.scanWindow(first, windowEnd, listed, rest)
+		if !s.chargeWork(s.scanWindow(first, windowEnd, listed, rest)) {
+			return
+		}
 		first = windowEnd
 	}
 	for index := range s.filters {
 		s.candidates = keepMembers(s.candidates, &s.filters[index].rows)
 	}
 	probed := s.denseTerms[addedCount:]
-	for index := range probed {
+	for index := 0; index < len(probed) && s.chargeWork(len(s.candidates)*postingWork); index++ {
 		s.dropCandidates(&probed[index])
 	}
-	for index := range probed {
+	for index := 0; index < len(probed) && s.chargeWork(len(s.candidates)*postingWork); index++ {
 		s.completePoints(&probed[index])
 	}
 	s.offerCandidates()
@@ -169,8 +171,9 @@ func prefetchPostings(postings []posting) {
 	}
 }
 
-// scanWindow adds the candidates among the rows [first, end), which are those of listed unless that is nil.
-func (s *search) scanWindow(first, end int, listed *labelSet, rest remainder) {
+// scanWindow adds the candidates among the rows [first, end), which are those of listed unless that is nil. It
+// returns its work.
+func (s *search) scanWindow(first, end int, listed *labelSet, rest remainder) (work int) {
 	if s.windowBase += 1 << pointBits; s.windowBase == 0 {
 		clear(s.sums[:])
 	}
@@ -178,18 +181,21 @@ func (s *search) scanWindow(first, end int, listed *labelSet, rest remainder) {
 	foundCount := 0
 	for index := range s.cursors {
 		source := &s.cursors[index]
+		postingCount := len(source.postings)
 		foundCount = s.addPostings(source, last, foundCount)
+		work += (postingCount - len(source.postings)) * postingWork
 		prefetchPostings(source.postings)
 	}
 	found := s.found[:foundCount]
 	if listed != nil {
-		found = listed.appendRows(found[:0], s.segment, first, end)
+		found = listed.appendRows(found[:0], &s.table, first, end)
 	}
 	for _, member := range found {
 		points := max(s.sums[member.getRow()%windowRows], s.windowBase) - s.windowBase
 		slack := int32(points+rest.computeBound(s.shares, member.getLength())) - int32(s.threshold)
 		s.candidates = append(s.candidates, candidate{member, points, slack})
 	}
+	return work + len(found)*postingsPerCandidate*postingWork
 }
 
 // addPostings adds the points of the postings up to last to their sums. It stores those that take a sum beyond
@@ -266,15 +272,20 @@ func (s *search) completePoints(term *segmentTerm) {
 // offerCandidates begins with the best, so that the threshold excludes most of the others unread.
 func (s *search) offerCandidates() {
 	s.candidates = slices.DeleteFunc(s.candidates, func(member candidate) bool { return member.points < s.threshold })
+	if !s.chargeWork(len(s.candidates) * sortWork) {
+		return
+	}
 	slices.SortFunc(s.candidates, func(a, b candidate) int { return cmp.Compare(b.points, a.points) })
 	best := s.candidates[:min(len(s.candidates), s.K)]
 	for _, member := range best {
-		arena.PrefetchValue(&s.segment.rows[member.getRow()])
+		arena.PrefetchValue(&s.table.rows[member.getRow()])
 	}
 	for _, member := range best {
-		arena.PrefetchValue(&s.segment.getRowBytes(int(member.getRow()))[0])
+		arena.PrefetchValue(&s.table.getRowBytes(int(member.getRow()))[0])
 	}
 	for _, member := range s.candidates {
-		s.offerRow(member.getRow(), member.points)
+		if member.points < s.threshold || !s.chargeWork(s.offerRow(member.getRow())) {
+			return
+		}
 	}
 }

@@ -95,8 +95,8 @@ func (d *denseList) hasAllRepeats() bool { return len(d.repeats) < maxRepeatCoun
 type row struct {
 	created uint64
 	deleted atomic.Uint64
-	// The row's bytes in segment.blob are its id, a textSummary, its properties and its labels. All but the summary follow
-	// their sizes.
+	// The row's bytes in segment.blob are its id, a textSummary, its parsed properties and its labels. All but the summary
+	// follow their sizes.
 	offset, size uint32
 }
 
@@ -104,22 +104,30 @@ func (r *row) isVisible(generation uint64) bool {
 	return r.created <= generation && generation < r.deleted.Load()
 }
 
+// rowTable is the rows of a segment. Its slices only grow, so a copy stays valid without the segment's mutex. It may miss
+// the deletions that follow the copy.
+type rowTable struct {
+	rows      []row
+	lengths   []lengthCode
+	maxLength lengthCode
+	blob      []byte
+}
+
 // segment is up to maxSegmentRows rows with their postings. Only the last of an Index gains rows.
 type segment struct {
-	// mutex excludes searches while a row is added.
+	// mutex is held while a row is added. A search holds it only to copy what it needs, never while it scans.
 	mutex sync.RWMutex
 	// dictionary maps the hash of a key to an index of lists. After a collision a key has the next free hash.
 	dictionary hashindex.Table[uint32]
 	lists      []postingList
 	postings   []posting
 	denseLists []*denseList
-	rows       []row
-	lengths    []lengthCode
-	maxLength  lengthCode
-	blob       []byte
+	rowTable
+
+	// isPacked is set from the start for a result of compaction, which never gains a row.
+	isPacked bool
 
 	// Index.mutex guards the remaining fields.
-	isPacked bool
 	// packedFloor is the floor at which the segment was packed.
 	packedFloor uint64
 	// deletions has the generations at which the rows were deleted that expiredCount does not count yet.
@@ -242,8 +250,8 @@ func (s *segment) appendRow(encoded []byte, length lengthCode, created, deleted 
 	s.blob = append(s.blob, encoded...)
 }
 
-func (s *segment) getRowBytes(index int) []byte {
-	return s.blob[s.rows[index].offset:][:s.rows[index].size]
+func (t *rowTable) getRowBytes(index int) []byte {
+	return t.blob[t.rows[index].offset:][:t.rows[index].size]
 }
 
 // textSummary is what a row knows of its text beyond the postings.
@@ -265,14 +273,4 @@ func appendTextSummary(destination []byte, summary textSummary) []byte {
 func cutTextSummary(encoded []byte) (_ textSummary, rest []byte) {
 	packed, size := binary.Uvarint(encoded)
 	return textSummary{wordCount: int(packed >> 1), hasVariant: packed&1 != 0}, encoded[size:]
-}
-
-func appendSized(destination, value []byte) []byte {
-	return append(binary.AppendUvarint(destination, uint64(len(value))), value...)
-}
-
-// cutSized reverses appendSized.
-func cutSized(encoded []byte) (value, rest []byte) {
-	size, sizeBytes := binary.Uvarint(encoded)
-	return encoded[sizeBytes:][:size], encoded[sizeBytes+int(size):]
 }

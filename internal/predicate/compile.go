@@ -27,9 +27,8 @@ const (
 
 // compiler holds the state of one call of Compile.
 type compiler struct {
-	use             Use
-	program         *Program
-	comparisonCount int
+	use     Use
+	program *Program
 }
 
 // Compile checks source and returns its Program, which retains no part of it but the names of its properties.
@@ -71,7 +70,7 @@ func (c *compiler) compileNode(source *genpinv1.Predicate, depth int) (Expressio
 			return c.compileGroup(source, Kind(kind), operands, depth)
 		}
 	}
-	if c.comparisonCount == limits.MaxComparisons {
+	if c.program.comparisonCount == limits.MaxComparisons {
 		return Expression{}, newComparisonCountError("")
 	}
 	comparison, err := c.compileComparison(source)
@@ -79,8 +78,8 @@ func (c *compiler) compileNode(source *genpinv1.Predicate, depth int) (Expressio
 		return Expression{}, err
 	}
 	comparison.HasExtendedTimes = comparison.Column.Type == Time && !c.program.hasFormat4Times
-	comparison.bit = 1 << c.comparisonCount
-	c.comparisonCount++
+	comparison.bit = 1 << c.program.comparisonCount
+	c.program.comparisonCount++
 	c.program.addTest(comparison)
 	return comparison, nil
 }

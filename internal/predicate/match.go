@@ -3,9 +3,16 @@ package predicate
 import (
 	"bytes"
 	"slices"
+	"unsafe"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/values"
+)
+
+// The work of a lookup of a name, a label or a key, and of one comparison, in about nanoseconds.
+const (
+	lookupWork     = 24
+	comparisonWork = 16
 )
 
 // columnTests has the comparisons of one column, as the bits that they set.
@@ -44,28 +51,35 @@ func addBits(bitsByKey map[string]uint64, comparison Expression) map[string]uint
 	return bitsByKey
 }
 
-// MatchProperties reports whether an item without labels matches. properties is an encoded google.protobuf.Struct.
-func (p *Program) MatchProperties(properties []byte) bool { return p.MatchDocument(nil, properties) }
-
-// MatchDocument is MatchProperties for an item with labels.
-func (p *Program) MatchDocument(labels []string, properties []byte) bool {
-	var trueBits uint64
-	for _, label := range labels {
-		trueBits |= p.bitsByLabel[label]
-	}
+// MatchDocument reports whether an item matches. properties is an encoded google.protobuf.Struct. It subtracts its work
+// from remainingWork before it does it. If that becomes negative, it stops, and its result has no meaning.
+func (p *Program) MatchDocument(labels []string, properties []byte, remainingWork *int) bool {
+	trueBits := p.testLabels(labels)
+	*remainingWork -= len(labels)*lookupWork + p.comparisonCount*comparisonWork
 	visitProperties(properties, func(name, value []byte) {
+		*remainingWork -= lookupWork
 		tests := p.testsByProperty[string(name)]
 		if tests == nil {
 			return
 		}
 		trueBits |= tests[Presence].bitsByKey[""]
 		for valueType := Text; valueType < typeCount; valueType++ {
-			if tests[valueType].isUsed {
+			if !tests[valueType].isUsed {
+				continue
+			}
+			if *remainingWork -= len(value) * values.WorkPerByte; *remainingWork >= 0 {
 				trueBits |= p.testValue(&tests[valueType], valueType, value)
 			}
 		}
 	})
 	return p.Root.evaluate(trueBits)
+}
+
+func (p *Program) testLabels(labels []string) (trueBits uint64) {
+	for _, label := range labels {
+		trueBits |= p.bitsByLabel[label]
+	}
+	return trueBits
 }
 
 // testValue returns the bits of the comparisons that hold for an encoded google.protobuf.Value. Only the lowest and
@@ -93,16 +107,25 @@ func (p *Program) testValue(t *columnTests, valueType genpinv1.ValueType, value 
 		}
 		hasRangeKey = true
 	})
-	lowestKey := string(lowest)
-	highestKey := string(highest)
-	for index := 0; hasRangeKey && index < len(t.ranges); index++ {
+	if hasRangeKey {
+		trueBits |= t.testRanges(lowest, highest)
+	}
+	return trueBits
+}
+
+// testRanges returns the bits of the ranges that hold for the lowest or the highest key of a column.
+func (t *columnTests) testRanges(lowest, highest []byte) (trueBits uint64) {
+	for index := range t.ranges {
 		comparison := &t.ranges[index]
-		if comparison.IsSatisfiedBy(lowestKey) || comparison.IsSatisfiedBy(highestKey) {
+		if comparison.IsSatisfiedBy(getString(lowest)) || comparison.IsSatisfiedBy(getString(highest)) {
 			trueBits |= comparison.bit
 		}
 	}
 	return trueBits
 }
+
+// getString returns key without a copy.
+func getString(key []byte) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
 // evaluate returns the value of e, given the bits of the comparisons that hold.
 func (e *Expression) evaluate(trueBits uint64) bool {

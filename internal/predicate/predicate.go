@@ -1,8 +1,8 @@
 // Package predicate checks, compiles and evaluates genpinv1.Predicate, and parses its text form.
 //
 // Each value of a property has a key in up to three types, and keys of one type compare bytewise. A compiled comparison
-// is a set or a half-open range of keys. The walker tests one item at a time with Program.MatchProperties, and the
-// search index keeps the same keys in sorted columns, so both agree by construction.
+// is a set or a half-open range of keys. The walker tests one item at a time with Program.MatchDocument, and the
+// vector index keeps the same keys in sorted columns, and the keyword index beside each row, so all agree by construction.
 //
 // Invariants:
 //   - A Program is immutable, and has at most limits.MaxComparisons comparisons.
@@ -73,12 +73,13 @@ type Program struct {
 	// testsByProperty and bitsByLabel have the comparisons, arranged for matching one item.
 	testsByProperty map[string]*[typeCount]columnTests
 	bitsByLabel     map[string]uint64
+	comparisonCount int
 	// hasFormat4Times is set if a values.ExtendedTime is no time.
 	hasFormat4Times bool
 }
 
-// WithFormat4Times returns a Program whose MatchDocument and MatchProperties take no values.ExtendedTime of an item for a
-// time. It returns nil if p is nil.
+// WithFormat4Times returns a Program whose matching takes no values.ExtendedTime of an item for a time.
+// It returns nil if p is nil.
 func (p *Program) WithFormat4Times() *Program {
 	if p == nil {
 		return nil
@@ -125,22 +126,28 @@ func VisitKeys(properties []byte, visit func(column Column, key []byte)) {
 	visitProperties(properties, func(name, value []byte) {
 		property := string(name)
 		visit(Column{property, Presence}, nil)
-		values.VisitTexts(value, func(text []byte) {
-			key = append(key[:0], text...)
-			visit(Column{property, Text}, key)
-			var isNumber bool
-			if key, isNumber = values.AppendNumberKey(key[:0], text); isNumber {
-				visit(Column{property, Number}, key)
-			}
-			var form values.TimeForm
-			switch key, form = values.AppendTimeKeyWithForm(key[:0], text); form {
-			case values.BasicTime:
-				visit(Column{property, Time}, key)
-			case values.ExtendedTime:
-				visit(Column{property, ExtendedTime}, key)
-			}
-		})
+		key = visitValueKeys(key, value, func(valueType genpinv1.ValueType, key []byte) { visit(Column{property, valueType}, key) })
 	})
+}
+
+// visitValueKeys is VisitKeys for an encoded google.protobuf.Value, without Presence. It builds the keys in key, and returns that.
+func visitValueKeys(key, value []byte, visit func(valueType genpinv1.ValueType, key []byte)) []byte {
+	values.VisitTexts(value, func(text []byte) {
+		key = append(key[:0], text...)
+		visit(Text, key)
+		var isNumber bool
+		if key, isNumber = values.AppendNumberKey(key[:0], text); isNumber {
+			visit(Number, key)
+		}
+		var form values.TimeForm
+		switch key, form = values.AppendTimeKeyWithForm(key[:0], text); form {
+		case values.BasicTime:
+			visit(Time, key)
+		case values.ExtendedTime:
+			visit(ExtendedTime, key)
+		}
+	})
+	return key
 }
 
 // VisitComparisons calls visit with each comparison of source, which may be nil, from left to right.

@@ -2,6 +2,7 @@ package predicate_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -29,6 +30,7 @@ func parseTextFormat(t *testing.T, text string) *genpinv1.Predicate {
 func TestProgramAgreesWithNaiveEvaluator(t *testing.T) {
 	const predicateCount, itemCount = 1500, 40
 	matchCount := 0
+	var parser predicate.Parser
 	for seed := range uint64(predicateCount) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		source := predicatetest.Generator{Random: random, Label: "tier"}.DrawPredicate()
@@ -39,7 +41,8 @@ func TestProgramAgreesWithNaiveEvaluator(t *testing.T) {
 			encoded, err := proto.Marshal(item.Properties)
 			require.NoError(t, err)
 			expected := predicatetest.Match(source, item)
-			if program.MatchDocument(item.Labels, encoded) != expected {
+			isParsedMatch, _ := program.MatchParsed(item.Labels, parser.ParseProperties(encoded))
+			if program.MatchDocument(item.Labels, encoded, new(math.MaxInt)) != expected || isParsedMatch != expected {
 				t.Fatalf("seed %d: expected %t for {%v} on %v", seed, expected, source, item)
 			}
 			if expected {

@@ -1,6 +1,7 @@
 package predicate
 
 import (
+	"math"
 	"slices"
 
 	vtstructpb "github.com/planetscale/vtprotobuf/types/known/structpb"
@@ -33,7 +34,7 @@ func CompileSearch(query *genpinv1.SearchQuery) (func(*genpinv1.StoredDocument) 
 			return true
 		}
 		properties, _ := (*vtstructpb.Struct)(document.Properties).MarshalVT() // It cannot fail for this message.
-		return program.MatchDocument(document.Labels, properties)
+		return program.MatchDocument(document.Labels, properties, new(math.MaxInt))
 	}, nil
 }
 

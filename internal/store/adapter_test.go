@@ -43,7 +43,7 @@ func (b *adapterBackend) Lookup(ctx context.Context, lookups []storekit.Lookup, 
 func (b *adapterBackend) Search(_ context.Context, queries []*genpinv1.SearchQuery) (results []storekit.SearchResult) {
 	stores := []*document.Store{b.inner.GetEngine().(*document.Store)}
 	for _, query := range queries {
-		found := b.index.Search([]document.Query{{Request: query, Stores: stores}})[0]
+		found := b.index.Search(context.Background(), []document.Query{{Request: query, Stores: stores}})[0]
 		if b.isError() {
 			found.Err = errors.New("the database is down")
 		}

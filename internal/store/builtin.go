@@ -147,7 +147,7 @@ func (s *builtinStorage) IsQuick(searches []*genpinv1.SearchQuery) bool {
 	return len(searches) == 0 || s.index == nil || s.index.IsQuick(searches)
 }
 
-func (s *builtinStorage) Search(_ context.Context, searches []host.Search) {
+func (s *builtinStorage) Search(ctx context.Context, searches []host.Search) {
 	queries := make([]document.Query, 0, len(searches))
 	var stores []*document.Store
 	var storesBackends []storekit.Backend
@@ -164,7 +164,7 @@ func (s *builtinStorage) Search(_ context.Context, searches []host.Search) {
 			queries = append(queries, document.Query{Request: search.Query, Stores: stores})
 		}
 	}
-	results := s.index.Search(queries)
+	results := s.index.Search(ctx, queries)
 	queryIndex := 0
 	for index := range searches {
 		search := &searches[index]
@@ -177,7 +177,7 @@ func (s *builtinStorage) Search(_ context.Context, searches []host.Search) {
 		}
 		search.Result = storekit.SearchResult{
 			Hits: result.Hits, InvalidDocumentCount: result.InvalidDocumentCount, MissingVectorCount: result.MissingVectorCount,
-			KeywordWeights: result.KeywordWeights, Err: result.Err, Release: result.Release,
+			KeywordWeights: result.KeywordWeights, IsDeclined: result.IsDeclined, Err: result.Err, Release: result.Release,
 		}
 		if result.FailedStore != nil {
 			search.FailedIndex = slices.Index(queries[queryIndex].Stores, result.FailedStore)

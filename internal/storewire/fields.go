@@ -6,10 +6,11 @@ package storewire
 
 // Fields of StoreReadRequest.
 const (
-	RequestID       = 1
-	RequestLookups  = 2
-	RequestSearches = 3
-	RequestWalks    = 4
+	RequestID              = 1
+	RequestLookups         = 2
+	RequestSearches        = 3
+	RequestWalks           = 4
+	RequestSearchTimeoutMs = 7
 )
 
 // Fields of StoreReadResponse.
@@ -67,6 +68,7 @@ const (
 	SearchExact                 = 11
 	SearchText                  = 13
 	SearchHitLimit              = 14
+	SearchIsDeclinable          = 15
 
 	LabelSetLabels       = 1
 	LabelSetName         = 2
@@ -82,6 +84,7 @@ const (
 	SearchResultMissingVectorCount   = 5
 	SearchResultHasAppliedVectorName = 6
 	SearchResultKeywordWeights       = 7
+	SearchResultIsDeclined           = 8
 
 	HitID         = 1
 	HitScore      = 2

@@ -16,6 +16,7 @@ func FindSearchError(encoded []byte) (encodedError []byte, isWellFormed bool) {
 
 // SearchSummary has the fields of a SearchResult other than its hits and its error.
 type SearchSummary struct {
+	IsDeclined           bool
 	InvalidDocumentCount uint64
 	MissingVectorCount   uint64
 	HasAppliedPredicate  bool
@@ -36,6 +37,8 @@ func DecodeSearchSummary(encoded []byte) (summary SearchSummary) {
 			summary.HasAppliedPredicate = fields.Integer != 0
 		case SearchResultHasAppliedVectorName:
 			summary.HasAppliedVectorName = fields.Integer != 0
+		case SearchResultIsDeclined:
+			summary.IsDeclined = fields.Integer != 0
 		case SearchResultKeywordWeights:
 			summary.KeywordWeights = fields.Bytes
 		}

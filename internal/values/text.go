@@ -15,6 +15,10 @@ const (
 	minExponentMagnitude = 1e21
 )
 
+// WorkPerByte is about the nanoseconds that it takes to visit the texts of an encoded list of short values, and to make
+// and look up their keys.
+const WorkPerByte = 16
+
 // appendLabelNumber appends a finite number as the value of a label.
 func appendLabelNumber(destination []byte, number float64) []byte {
 	magnitude := math.Abs(number)

@@ -8,6 +8,9 @@ import (
 // maxScratchBitmaps bounds the scratch memory of one level of a predicate.
 const maxScratchBitmaps = 4
 
+// maxLockedLookups bounds the labels and keys that a search looks up in a tail while an insert waits.
+const maxLockedLookups = 256
+
 // filterEvaluator finds the rows that match the filters and the predicate of a search. It arranges them as an
 // intersection of clauses, each a union of bitmaps, and computes that in one pass. The zero value is ready to use.
 type filterEvaluator struct {
@@ -21,8 +24,9 @@ type filterEvaluator struct {
 	usedScratchCount int
 	hasListedRows    bool
 	// nested evaluates an intersection within a union, into nestedRows.
-	nested     *filterEvaluator
-	nestedRows bitmap
+	nested      *filterEvaluator
+	nestedRows  bitmap
+	lookupCount uint
 }
 
 // evaluateFilters returns the rows of source that have a label of every set of query, and match its predicate. query has
@@ -131,10 +135,20 @@ func (e *filterEvaluator) addAlternative(expression *predicate.Expression) {
 
 func (e *filterEvaluator) addLabels(labels []string) {
 	for _, label := range labels {
+		e.countLookup()
 		if list := e.source.postings[label]; list != nil {
 			e.addRows(list.list)
 			e.addBitmap(list.dense)
 		}
+	}
+}
+
+// countLookup lets waiting inserts pass from time to time. Whether their rows match is then arbitrary, but those are
+// invisible at the search's generation.
+func (e *filterEvaluator) countLookup() {
+	if e.lookupCount++; e.lookupCount%maxLockedLookups == 0 {
+		e.source.postingsMutex.RUnlock()
+		e.source.postingsMutex.RLock()
 	}
 }
 

@@ -84,10 +84,12 @@ func (c *tailColumn) addMatches(comparison *predicate.Expression, matches *filte
 		}
 	case len(comparison.Keys) <= len(c.rowsByKey):
 		for _, key := range comparison.Keys {
+			matches.countLookup()
 			matches.addRows(c.rowsByKey[key])
 		}
 	default:
 		for key, rows := range c.rowsByKey {
+			matches.countLookup()
 			if comparison.IsSatisfiedBy(key) {
 				matches.addRows(rows)
 			}

@@ -2,6 +2,7 @@ package walk
 
 import (
 	"fmt"
+	"math"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -111,7 +112,7 @@ func (f *Filters) getEncoding() []byte {
 
 // rejectsEdge reports whether the stored value of an edge of hop fails its predicate.
 func (f *Filters) rejectsEdge(hop int, edge []byte) bool {
-	return f.edges[hop] != nil && !storewire.IsMark(edge) && !f.edges[hop].MatchProperties(edge)
+	return f.edges[hop] != nil && !storewire.IsMark(edge) && !f.edges[hop].MatchDocument(nil, edge, new(math.MaxInt))
 }
 
 // rejectsNode reports whether the stored value of a node at hop fails its predicate.
@@ -119,5 +120,5 @@ func (f *Filters) rejectsNode(hop int, node []byte) bool {
 	if f.nodes[hop] == nil || storewire.IsMark(node) {
 		return false
 	}
-	return !f.nodes[hop].MatchProperties(findField(node, fieldnumber.NodeProperties))
+	return !f.nodes[hop].MatchDocument(nil, findField(node, fieldnumber.NodeProperties), new(math.MaxInt))
 }

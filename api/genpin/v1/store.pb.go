@@ -123,9 +123,11 @@ type StoreReadRequest struct {
 	// Sent only to a graph host with several shards, which may decline each with an empty result.
 	Walks []*HostWalk `protobuf:"bytes,4,rep,name=walks,proto3" json:"walks,omitempty"`
 	// Lets the host use StoreReadResponse.postponed_queries. A host may ignore it.
-	AcceptsParts  bool `protobuf:"varint,6,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsParts bool `protobuf:"varint,6,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
+	// If not 0: nobody waits for the searches once this time has passed, so the host may fail them. A host may ignore it.
+	SearchTimeoutMs uint32 `protobuf:"varint,7,opt,name=search_timeout_ms,json=searchTimeoutMs,proto3" json:"search_timeout_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoreReadRequest) Reset() {
@@ -191,6 +193,13 @@ func (x *StoreReadRequest) GetAcceptsParts() bool {
 		return x.AcceptsParts
 	}
 	return false
+}
+
+func (x *StoreReadRequest) GetSearchTimeoutMs() uint32 {
+	if x != nil {
+		return x.SearchTimeoutMs
+	}
+	return 0
 }
 
 type StoreReadResponse struct {
@@ -1151,6 +1160,8 @@ type SearchQuery struct {
 	Text string `protobuf:"bytes,13,opt,name=text,proto3" json:"text,omitempty"`
 	// If not 0: the result may end after this many hits, although k is larger. The other shards probably have the rest.
 	HitLimit uint32 `protobuf:"varint,14,opt,name=hit_limit,json=hitLimit,proto3" json:"hit_limit,omitempty"`
+	// Lets the host decline a search with a text that costs far more than an ordinary one. A host may ignore it.
+	IsDeclinable bool `protobuf:"varint,15,opt,name=is_declinable,json=isDeclinable,proto3" json:"is_declinable,omitempty"`
 	// That of shards, as in ShardIdentity.
 	SplitCount uint32 `protobuf:"varint,20,opt,name=split_count,json=splitCount,proto3" json:"split_count,omitempty"`
 	// The host sets it for its backend if generation precedes format version 5. The answer is then that of release d64f3d93.
@@ -1285,6 +1296,13 @@ func (x *SearchQuery) GetHitLimit() uint32 {
 		return x.HitLimit
 	}
 	return 0
+}
+
+func (x *SearchQuery) GetIsDeclinable() bool {
+	if x != nil {
+		return x.IsDeclinable
+	}
+	return false
 }
 
 func (x *SearchQuery) GetSplitCount() uint32 {
@@ -1485,8 +1503,10 @@ type SearchResult struct {
 	HasAppliedVectorName bool `protobuf:"varint,6,opt,name=has_applied_vector_name,json=hasAppliedVectorName,proto3" json:"has_applied_vector_name,omitempty"`
 	// Set if the query has a text. A read fails with CAPABILITY_MISSING if the result lacks it.
 	KeywordWeights *KeywordWeights `protobuf:"bytes,7,opt,name=keyword_weights,json=keywordWeights,proto3" json:"keyword_weights,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set, without any other field, if the host has declined the query. The gateway repeats it as a large read.
+	IsDeclined    bool `protobuf:"varint,8,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResult) Reset() {
@@ -1566,6 +1586,13 @@ func (x *SearchResult) GetKeywordWeights() *KeywordWeights {
 		return x.KeywordWeights
 	}
 	return nil
+}
+
+func (x *SearchResult) GetIsDeclined() bool {
+	if x != nil {
+		return x.IsDeclined
+	}
+	return false
 }
 
 type SearchHit struct {
@@ -1780,13 +1807,14 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x11ListShardsRequest\"O\n" +
 	"\x12ListShardsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12!\n" +
-	"\fsplit_counts\x18\x02 \x03(\rR\vsplitCounts\"\xd9\x01\n" +
+	"\fsplit_counts\x18\x02 \x03(\rR\vsplitCounts\"\x85\x02\n" +
 	"\x10StoreReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
 	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\x12)\n" +
 	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\x12#\n" +
-	"\raccepts_parts\x18\x06 \x01(\bR\facceptsPartsJ\x04\b\x05\x10\x06\"\x96\x03\n" +
+	"\raccepts_parts\x18\x06 \x01(\bR\facceptsParts\x12*\n" +
+	"\x11search_timeout_ms\x18\a \x01(\rR\x0fsearchTimeoutMsJ\x04\b\x05\x10\x06\"\x96\x03\n" +
 	"\x11StoreReadResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x12durable_generation\x18\x02 \x01(\x04R\x11durableGeneration\x121\n" +
@@ -1878,7 +1906,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x12scanned_through_id\x18\n" +
 	" \x01(\fR\x10scannedThroughId\x12#\n" +
 	"\rfetched_count\x18\v \x01(\rR\ffetchedCount\x12%\n" +
-	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xb8\x04\n" +
+	"\x0erequired_bytes\x18\f \x01(\rR\rrequiredBytes\"\xdd\x04\n" +
 	"\vSearchQuery\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
@@ -1897,7 +1925,8 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x05exact\x18\v \x01(\bR\x05exact\x12,\n" +
 	"\x05trial\x18\f \x01(\v2\x16.genpin.v1.SearchTrialR\x05trial\x12\x12\n" +
 	"\x04text\x18\r \x01(\tR\x04text\x12\x1b\n" +
-	"\thit_limit\x18\x0e \x01(\rR\bhitLimit\x12\x1f\n" +
+	"\thit_limit\x18\x0e \x01(\rR\bhitLimit\x12#\n" +
+	"\ris_declinable\x18\x0f \x01(\bR\fisDeclinable\x12\x1f\n" +
 	"\vsplit_count\x18\x14 \x01(\rR\n" +
 	"splitCount\x12+\n" +
 	"\x12is_before_format_5\x18\x15 \x01(\bR\x0fisBeforeFormat5\"M\n" +
@@ -1910,7 +1939,7 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\bLabelSet\x12\x16\n" +
 	"\x06labels\x18\x01 \x03(\tR\x06labels\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
-	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\xf7\x02\n" +
+	"\rwalk_property\x18\x03 \x01(\tR\fwalkProperty\"\x98\x03\n" +
 	"\fSearchResult\x12(\n" +
 	"\x04hits\x18\x01 \x03(\v2\x14.genpin.v1.SearchHitR\x04hits\x12&\n" +
 	"\x05error\x18\x02 \x01(\v2\x10.genpin.v1.ErrorR\x05error\x124\n" +
@@ -1918,7 +1947,9 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x15has_applied_predicate\x18\x04 \x01(\bR\x13hasAppliedPredicate\x120\n" +
 	"\x14missing_vector_count\x18\x05 \x01(\x04R\x12missingVectorCount\x125\n" +
 	"\x17has_applied_vector_name\x18\x06 \x01(\bR\x14hasAppliedVectorName\x12B\n" +
-	"\x0fkeyword_weights\x18\a \x01(\v2\x19.genpin.v1.KeywordWeightsR\x0ekeywordWeights\"\xa9\x01\n" +
+	"\x0fkeyword_weights\x18\a \x01(\v2\x19.genpin.v1.KeywordWeightsR\x0ekeywordWeights\x12\x1f\n" +
+	"\vis_declined\x18\b \x01(\bR\n" +
+	"isDeclined\"\xa9\x01\n" +
 	"\tSearchHit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x14\n" +
 	"\x05score\x18\x02 \x01(\x02R\x05score\x12-\n" +

@@ -159,6 +159,11 @@ func (m *StoreReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SearchTimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SearchTimeoutMs))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.AcceptsParts {
 		i--
 		if m.AcceptsParts {
@@ -1101,6 +1106,16 @@ func (m *SearchQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.IsDeclinable {
+		i--
+		if m.IsDeclinable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.HitLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HitLimit))
 		i--
@@ -1408,6 +1423,16 @@ func (m *SearchResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDeclined {
+		i--
+		if m.IsDeclined {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.KeywordWeights != nil {
 		size, err := m.KeywordWeights.MarshalToSizedBufferVT(dAtA[:i])
@@ -1720,6 +1745,9 @@ func (m *StoreReadRequest) SizeVT() (n int) {
 	}
 	if m.AcceptsParts {
 		n += 2
+	}
+	if m.SearchTimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SearchTimeoutMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2142,6 +2170,9 @@ func (m *SearchQuery) SizeVT() (n int) {
 	if m.HitLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HitLimit))
 	}
+	if m.IsDeclinable {
+		n += 2
+	}
 	if m.SplitCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SplitCount))
 	}
@@ -2239,6 +2270,9 @@ func (m *SearchResult) SizeVT() (n int) {
 	if m.KeywordWeights != nil {
 		l = m.KeywordWeights.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsDeclined {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2739,6 +2773,25 @@ func (m *StoreReadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsParts = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchTimeoutMs", wireType)
+			}
+			m.SearchTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SearchTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5501,6 +5554,26 @@ func (m *SearchQuery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeclinable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeclinable = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
@@ -6118,6 +6191,26 @@ func (m *SearchResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeclined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeclined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7069,6 +7162,25 @@ func (m *StoreReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsParts = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SearchTimeoutMs", wireType)
+			}
+			m.SearchTimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SearchTimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9806,6 +9918,26 @@ func (m *SearchQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeclinable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeclinable = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SplitCount", wireType)
@@ -10435,6 +10567,26 @@ func (m *SearchResult) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDeclined", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDeclined = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

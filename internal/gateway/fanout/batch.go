@@ -20,6 +20,9 @@ const (
 	// A read counts as at most maxPriorityAge old, so a slow one delays the batches of others by no more than that.
 	maxPriorityAge = 2 * time.Millisecond
 
+	// searchTimeoutMargin lets a read end with the error of its own deadline, before a host fails its search.
+	searchTimeoutMargin = 20 * time.Millisecond
+
 	maxPrefetchedTags   = 64
 	maxFreeBatches      = 256
 	maxPooledBatchBytes = 256 << 10
@@ -38,7 +41,9 @@ type batch[T Tag] struct {
 	resultBytes int
 	// oldestStart is the earliest start time of the queries' reads.
 	oldestStart time.Duration
-	sentAt      time.Duration
+	// searchDeadline is the latest deadline of the searches' reads.
+	searchDeadline time.Duration
+	sentAt         time.Duration
 	// hedgedAtAge is the batch's age when it was last hedged, or 0.
 	hedgedAtAge time.Duration
 }
@@ -101,6 +106,9 @@ func (r *Router[T]) addToBatch(h *host[T], q *query[T]) {
 	b.queries[q.kind] = append(b.queries[q.kind], q)
 	b.resultBytes += q.resultBytes
 	b.oldestStart = min(b.oldestStart, max(q.tag.GetStartTime(), r.now-maxPriorityAge))
+	if q.kind == searchKind {
+		b.searchDeadline = max(b.searchDeadline, q.tag.GetDeadline())
+	}
 	if len(b.message) >= maxBatchBytes || b.resultBytes >= maxBatchResultBytes || len(b.queries[q.kind]) == maxBatchQueries[q.kind] {
 		h.open = nil
 	}
@@ -134,6 +142,10 @@ func (r *Router[T]) sendBatch(b *batch[T]) {
 	}
 	b.sentAt = r.now
 	h.sent = append(h.sent, b)
+	if len(b.queries[searchKind]) > 0 {
+		timeout := max(b.searchDeadline-r.now, 0) + searchTimeoutMargin
+		b.message = wire.AppendVarint(b.message, storewire.RequestSearchTimeoutMs, uint64(timeout/time.Millisecond))
+	}
 	h.link.Send(b.message)
 	r.Statistics.MessageCounts[h.store-1]++
 }

@@ -16,6 +16,7 @@ type liveTag struct{}
 
 func (liveTag) IsLive() bool                { return true }
 func (liveTag) GetStartTime() time.Duration { return 0 }
+func (liveTag) GetDeadline() time.Duration  { return 0 }
 
 type silentLink struct{}
 

@@ -37,6 +37,8 @@ type Tag interface {
 	IsLive() bool
 	// GetStartTime returns when the read arrived.
 	GetStartTime() time.Duration
+	// GetDeadline returns when the read ends at the latest.
+	GetDeadline() time.Duration
 }
 
 // Handler receives the outcomes of live queries.

@@ -34,6 +34,9 @@ func (q queryTag) IsLive() bool { return q.task.attempt == q.attempt }
 // GetStartTime implements fanout.Tag.
 func (q queryTag) GetStartTime() time.Duration { return q.read.Span.Start }
 
+// GetDeadline implements fanout.Tag.
+func (q queryTag) GetDeadline() time.Duration { return q.task.deadline }
+
 func (l *Loop) startAttempt(t *task, generation uint64) {
 	if t.phase != phaseNone {
 		l.backlogCount++
@@ -178,6 +181,11 @@ func (t *task) GetSearchShare() float64 { return t.loop.router.GetSearchShare() 
 
 // AddSearch implements read.Stores.
 func (t *task) AddSearch(query read.Query, search []byte) (resultCount int) {
+	if t.loop.options.TimeSlice > 0 {
+		// A host answers the searches of a batch together, and that of a large read may take seconds.
+		t.loop.router.CloseBatches()
+		defer t.loop.router.CloseBatches()
+	}
 	return t.loop.router.AddSearch(t.newTag(query, genpinv1.Store_STORE_DOCUMENT), search)
 }
 

@@ -2,6 +2,7 @@ package read
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"unsafe"
 
@@ -149,7 +150,11 @@ func (r *Read) addSearches(search []byte, hitLimit int) {
 		search = wire.AppendVarint(search, storewire.SearchValuesAfterGeneration, valuesAfter)
 	}
 	if r.hasRanking(keywordRanking) {
-		r.addSearch(keywordRanking, wire.AppendBytes(search, storewire.SearchText, query.Text))
+		keywordSearch := wire.AppendBytes(search, storewire.SearchText, query.Text)
+		if r.workspace.MaxWorkBytes != math.MaxInt {
+			keywordSearch = wire.AppendVarint(keywordSearch, storewire.SearchIsDeclinable, 1)
+		}
+		r.addSearch(keywordRanking, keywordSearch)
 	}
 	if r.hasRanking(vectorRanking) {
 		search = wire.AppendBytes(search, storewire.SearchVector, getVectorBytes(query.Vector))
@@ -198,6 +203,9 @@ func (r *Read) addSearchResult(ranking int, result []byte) *apierror.Error {
 	d := &r.documents
 	d.prefetchBuffers(len(result), int(r.documentQuery.K))
 	summary := storewire.DecodeSearchSummary(result)
+	if summary.IsDeclined {
+		return r.explainDeclinedSearch()
+	}
 	if r.documentQuery.Predicate != nil && !summary.HasAppliedPredicate {
 		return errPredicateIgnored
 	}
@@ -243,6 +251,14 @@ func (r *Read) addSearchResult(ranking int, result []byte) *apierror.Error {
 		r.workspace.recordMisses(d.entries, len(d.resultEnds))
 	}
 	return r.collectBodies()
+}
+
+// explainDeclinedSearch moves the read to the loop without a work limit, in which no search is declinable.
+func (r *Read) explainDeclinedSearch() *apierror.Error {
+	if r.workspace.MaxWorkBytes == math.MaxInt {
+		return ErrProtocol
+	}
+	return ErrOversized
 }
 
 // resultReader is the position of a merge in one result.

@@ -25,7 +25,9 @@ type Options struct {
 
 // Index searches the stores of one host. It holds memory only while it has an open Store.
 type Index struct {
-	options Options
+	options          Options
+	heavyPermits     heavyPermits
+	keywordScheduler *scheduler[keywordQuery, bool]
 
 	mutex sync.Mutex
 	// spaces has several elements for one name only while stores of different histories coexist.
@@ -46,7 +48,7 @@ type vectorSpace struct {
 	records  *vector.RecordStore
 	searcher vector.Searcher
 	spaceKey
-	scheduler *scheduler
+	scheduler *scheduler[vector.Query, vector.Result]
 	samples   querySamples
 	// userCount counts the stores and the builds. It is guarded by Index.mutex.
 	userCount int
@@ -61,6 +63,10 @@ func NewIndex(options Options) *Index {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	x := &Index{options: options, spaces: map[spaceKey]*vectorSpace{}, builds: map[buildKey]*definitionBuild{}}
+	x.heavyPermits = newHeavyPermits(options.CoreCount)
+	x.keywordScheduler = newScheduler(options.CoreCount, keywordSearcher{})
+	// An Index is never closed, so these helpers end with their tasks.
+	x.keywordScheduler.helpers.Stop()
 	x.newestSpaces.Store(&map[string]*vectorSpace{})
 	return x
 }

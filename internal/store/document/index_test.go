@@ -1,6 +1,7 @@
 package document
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -45,7 +46,7 @@ func newQuery(generation uint64, k uint32) *genpinv1.SearchQuery {
 }
 
 func searchStores(request *genpinv1.SearchQuery, stores ...*Store) Result {
-	return stores[0].index.Search([]Query{{Request: request, Stores: stores}})[0]
+	return stores[0].index.Search(context.Background(), []Query{{Request: request, Stores: stores}})[0]
 }
 
 func searchBatch(store *Store, requests []*genpinv1.SearchQuery) []Result {
@@ -54,7 +55,7 @@ func searchBatch(store *Store, requests []*genpinv1.SearchQuery) []Result {
 	for i, request := range requests {
 		queries[i] = Query{Request: request, Stores: stores}
 	}
-	return store.index.Search(queries)
+	return store.index.Search(context.Background(), queries)
 }
 
 // formatHits appends * to the id of a hit with a value.

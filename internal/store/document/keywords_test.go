@@ -1,6 +1,7 @@
 package document
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -47,7 +48,7 @@ func TestKeywordIndexThatIsBuiltBesideWritesEqualsOneThatHasSeenThemAll(t *testi
 
 	search := func(store *Store, generation uint64, text string) Result {
 		request := &genpinv1.SearchQuery{Generation: generation, Text: text, K: 1000, IncludeValues: true}
-		return store.index.Search([]Query{{Request: request, Stores: []*Store{store}}})[0]
+		return store.index.Search(context.Background(), []Query{{Request: request, Stores: []*Store{store}}})[0]
 	}
 	require.ErrorIs(t, search(late, addedGeneration-1, "w1").Err, ErrInvalidQuery)
 	for generation := uint64(addedGeneration); generation <= lastGeneration; generation++ {
@@ -80,7 +81,7 @@ func TestKeywordIndexOfAnImportedShardOmitsTheDocumentThatWasDeletedLast(t *test
 	require.NoError(t, imported.SetSchema(&genpinv1.Schema{Keywords: &genpinv1.KeywordSchema{FirstGeneration: addedGeneration}}))
 	imported.PrepareSearches(t.Context())
 	request := &genpinv1.SearchQuery{Generation: addedGeneration, Text: "refund", K: 10}
-	result := index.Search([]Query{{Request: request, Stores: []*Store{imported}}})[0]
+	result := index.Search(context.Background(), []Query{{Request: request, Stores: []*Store{imported}}})[0]
 	require.NoError(t, result.Err)
 	require.Len(t, result.Hits, 1)
 }

@@ -26,9 +26,9 @@ const (
 	durationGainDivisor = 16
 )
 
-// searcher is the part of vector.Searcher that a scheduler uses.
-type searcher interface {
-	Search(queries []vector.Query, parallelize vector.Parallelizer) []vector.Result
+// searcher answers queries of type Q with results of type R, like a vector.Searcher.
+type searcher[Q, R any] interface {
+	Search(queries []Q, parallelize vector.Parallelizer) []R
 	GetEfficientBatchSize() int
 }
 
@@ -39,12 +39,10 @@ type searcher interface {
 //
 // Invariant: while a core is idle, every pass of the queue has a helper on its way, unless the queue is less than an
 // efficient batch and a pass is running. There is no timer.
-type scheduler struct {
-	searcher  searcher
+type scheduler[Q, R any] struct {
+	searcher  searcher[Q, R]
 	coreCount int
-	// heavyPermits is a semaphore of the heavy calls, which run beside the passes.
-	heavyPermits chan struct{}
-	helpers      *wait.Workers
+	helpers   *wait.Workers
 	// helperTask is runHelper.
 	helperTask func()
 
@@ -53,15 +51,15 @@ type scheduler struct {
 	// passCount passes are running. wakingCount helpers have a core, and have not looked at the queue yet.
 	passCount, wakingCount int
 	// queue has the calls with a query that no pass has taken. Those queries are queuedCount.
-	queue       []*call
+	queue       []*call[Q, R]
 	queuedCount int
 	// queryDuration is a moving average of the time per query.
 	queryDuration time.Duration
 }
 
-type call struct {
-	queries []vector.Query
-	results []vector.Result
+type call[Q, R any] struct {
+	queries []Q
+	results []R
 	// takenCount of queries have been taken by passes. It needs scheduler.mutex.
 	takenCount int
 	// unanswered counts the queries without a result.
@@ -69,16 +67,15 @@ type call struct {
 }
 
 // callRange is the queries [first, end) of a call.
-type callRange struct {
-	*call
+type callRange[Q, R any] struct {
+	*call[Q, R]
 	first, end int
 }
 
-func newScheduler(coreCount int, searcher searcher) *scheduler {
-	s := &scheduler{
+func newScheduler[Q, R any](coreCount int, searcher searcher[Q, R]) *scheduler[Q, R] {
+	s := &scheduler[Q, R]{
 		searcher:      searcher,
 		coreCount:     coreCount,
-		heavyPermits:  make(chan struct{}, max(coreCount/2, 1)),
 		helpers:       wait.NewWorkers(),
 		idleCoreCount: coreCount,
 	}
@@ -87,7 +84,7 @@ func newScheduler(coreCount int, searcher searcher) *scheduler {
 }
 
 // isQuick reports whether a call of queryCount queries would start at once and take at most maxQuickDuration.
-func (s *scheduler) isQuick(queryCount int) bool {
+func (s *scheduler[Q, R]) isQuick(queryCount int) bool {
 	if s.searcher.GetEfficientBatchSize() > 1 {
 		return false
 	}
@@ -97,14 +94,11 @@ func (s *scheduler) isQuick(queryCount int) bool {
 }
 
 // search returns one result per query.
-func (s *scheduler) search(queries []vector.Query, isHeavy bool) []vector.Result {
+func (s *scheduler[Q, R]) search(queries []Q) []R {
 	if len(queries) == 0 {
 		return nil
 	}
-	if isHeavy {
-		return s.searchHeavily(queries)
-	}
-	own := &call{queries: queries, results: make([]vector.Result, len(queries))}
+	own := &call[Q, R]{queries: queries, results: make([]R, len(queries))}
 	own.unanswered.Add(len(queries))
 	s.mutex.Lock()
 	s.queue = append(s.queue, own)
@@ -121,18 +115,9 @@ func (s *scheduler) search(queries []vector.Query, isHeavy bool) []vector.Result
 	return own.results
 }
 
-func (s *scheduler) searchHeavily(queries []vector.Query) (results []vector.Result) {
-	for pass := range slices.Chunk(queries, maxPassQueries) {
-		s.heavyPermits <- struct{}{}
-		results = append(results, s.searcher.Search(pass, nil)...)
-		<-s.heavyPermits
-	}
-	return results
-}
-
 // countPassesLocked returns the number of passes into which the queue is divided, or 0 if it should wait for more
 // queries. A backlog makes longer passes, which are cheaper for each query of a full scan.
-func (s *scheduler) countPassesLocked() int {
+func (s *scheduler[Q, R]) countPassesLocked() int {
 	if s.queuedCount == 0 {
 		return 0
 	}
@@ -146,7 +131,7 @@ func (s *scheduler) countPassesLocked() int {
 }
 
 // startHelpersLocked gives idle cores to the passes of the queue.
-func (s *scheduler) startHelpersLocked() {
+func (s *scheduler[Q, R]) startHelpersLocked() {
 	for range min(s.countPassesLocked()-s.wakingCount, s.idleCoreCount) {
 		s.idleCoreCount--
 		s.wakingCount++
@@ -155,7 +140,7 @@ func (s *scheduler) startHelpersLocked() {
 }
 
 // runHelper runs passes on the core that startHelpersLocked took, until the queue has none.
-func (s *scheduler) runHelper() {
+func (s *scheduler[Q, R]) runHelper() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.wakingCount--
@@ -166,13 +151,13 @@ func (s *scheduler) runHelper() {
 
 // runPassLocked answers the first pass of the queue on the caller's core, and reports whether there was one. It
 // releases s.mutex meanwhile.
-func (s *scheduler) runPassLocked() bool {
+func (s *scheduler[Q, R]) runPassLocked() bool {
 	passCount := s.countPassesLocked()
 	if passCount == 0 {
 		return false
 	}
 	queryCount := (s.queuedCount + passCount - 1) / passCount
-	ranges := s.takeQueriesLocked(make([]callRange, 0, 4), queryCount)
+	ranges := s.takeQueriesLocked(make([]callRange[Q, R], 0, 4), queryCount)
 	s.passCount++
 	s.startHelpersLocked()
 	isSaturated := s.idleCoreCount == 0 && s.queuedCount > 0
@@ -193,12 +178,12 @@ func (s *scheduler) runPassLocked() bool {
 }
 
 // takeQueriesLocked removes the first queryCount queries from the queue, and appends them to ranges.
-func (s *scheduler) takeQueriesLocked(ranges []callRange, queryCount int) []callRange {
+func (s *scheduler[Q, R]) takeQueriesLocked(ranges []callRange[Q, R], queryCount int) []callRange[Q, R] {
 	s.queuedCount -= queryCount
 	finishedCount := 0
 	for queryCount > 0 {
 		next := s.queue[finishedCount]
-		taken := callRange{next, next.takenCount, min(next.takenCount+queryCount, len(next.queries))}
+		taken := callRange[Q, R]{next, next.takenCount, min(next.takenCount+queryCount, len(next.queries))}
 		ranges = append(ranges, taken)
 		queryCount -= taken.end - taken.first
 		next.takenCount = taken.end
@@ -210,7 +195,7 @@ func (s *scheduler) takeQueriesLocked(ranges []callRange, queryCount int) []call
 	return ranges
 }
 
-func (s *scheduler) answerRanges(ranges []callRange) {
+func (s *scheduler[Q, R]) answerRanges(ranges []callRange[Q, R]) {
 	queries := slices.Clip(ranges[0].queries[ranges[0].first:ranges[0].end])
 	for _, member := range ranges[1:] {
 		queries = append(queries, member.queries[member.first:member.end]...)
@@ -225,7 +210,7 @@ func (s *scheduler) answerRanges(ranges []callRange) {
 
 // parallelize is the vector.Parallelizer of a pass. It adds only cores that are idle. The caller
 // runs every part that no other goroutine has begun, so a slow wake-up does not delay the pass.
-func (s *scheduler) parallelize(maxPartCount int, run func(part, partCount int)) {
+func (s *scheduler[Q, R]) parallelize(maxPartCount int, run func(part, partCount int)) {
 	if maxPartCount == 1 {
 		run(0, 1)
 		return
@@ -256,7 +241,7 @@ func (s *scheduler) parallelize(maxPartCount int, run func(part, partCount int))
 	parts.Wait()
 }
 
-func (s *scheduler) releaseCore() {
+func (s *scheduler[Q, R]) releaseCore() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.idleCoreCount++

@@ -23,14 +23,14 @@ func (f fakeSearcher) Search(queries []vector.Query, parallelize vector.Parallel
 
 func (f fakeSearcher) GetEfficientBatchSize() int { return f.getBatchSize() }
 
-func startScheduler(t *testing.T, coreCount int, searcher searcher) *scheduler {
+func startScheduler(t *testing.T, coreCount int, searcher fakeSearcher) *scheduler[vector.Query, vector.Result] {
 	s := newScheduler(coreCount, searcher)
 	t.Cleanup(s.helpers.Stop)
 	return s
 }
 
 // waitForScheduler calls isReached under s.mutex.
-func waitForScheduler(t *testing.T, s *scheduler, isReached func() bool) {
+func waitForScheduler(t *testing.T, s *scheduler[vector.Query, vector.Result], isReached func() bool) {
 	require.Eventually(t, func() bool {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -73,7 +73,7 @@ func TestSchedulerBoundsCoresAndRoutesResults(t *testing.T) {
 				for i := range queries {
 					queries[i].Generation = uint64(1000*caller + i)
 				}
-				results := s.search(queries, false)
+				results := s.search(queries)
 				for i, query := range queries {
 					if actual := results[i].Hits[0].Created; actual != query.Generation {
 						t.Errorf("result of query %d, expected %d", actual, query.Generation)
@@ -94,7 +94,7 @@ func TestCallsShareTheNextPassIfBatchesArePreferred(t *testing.T) {
 		return echoGenerations(queries)
 	}, getBatchSize: func() int { return 8 }})
 	var callers sync.WaitGroup
-	startCall := func() { callers.Go(func() { s.search(make([]vector.Query, 1), false) }) }
+	startCall := func() { callers.Go(func() { s.search(make([]vector.Query, 1)) }) }
 	startCall()
 	require.Equal(t, 1, <-passSizes, "a lone query starts at once")
 	for range 5 {
@@ -120,7 +120,7 @@ func TestWaitingCallGetsEveryCoreThatBecomesIdle(t *testing.T) {
 	s.queryDuration = passDuration
 	var callers sync.WaitGroup
 	for range coreCount {
-		callers.Go(func() { s.search([]vector.Query{{K: blockerK}}, false) })
+		callers.Go(func() { s.search([]vector.Query{{K: blockerK}}) })
 		require.Equal(t, blockerK, <-started)
 	}
 	queries := make([]vector.Query, 26)
@@ -128,7 +128,7 @@ func TestWaitingCallGetsEveryCoreThatBecomesIdle(t *testing.T) {
 		queries[i] = vector.Query{Generation: uint64(i), K: laterK}
 	}
 	var results []vector.Result
-	callers.Go(func() { results = s.search(queries, false) })
+	callers.Go(func() { results = s.search(queries) })
 	waitForScheduler(t, s, func() bool { return s.queuedCount == len(queries) })
 	for range coreCount {
 		proceed[blockerK] <- struct{}{}
@@ -152,7 +152,7 @@ func TestEachSlowQueryOfACallGetsAnIdleCore(t *testing.T) {
 	var caller sync.WaitGroup
 	defer caller.Wait()
 	defer close(proceed)
-	caller.Go(func() { s.search(make([]vector.Query, queryCount), false) })
+	caller.Go(func() { s.search(make([]vector.Query, queryCount)) })
 	for range queryCount {
 		require.Equal(t, 1, <-passSizes)
 	}
@@ -168,11 +168,12 @@ func TestHeavyCallsDelayNoOtherCall(t *testing.T) {
 		return echoGenerations(queries)
 	}, getBatchSize: func() int { return 8 }})
 	var callers sync.WaitGroup
+	permits := newHeavyPermits(1)
 	for range 2 {
-		callers.Go(func() { s.search([]vector.Query{{K: 1000}}, true) })
+		callers.Go(func() { permits.searchVectors(t.Context(), s.searcher, []vector.Query{{K: 1000}}) })
 	}
 	<-started
-	require.Len(t, s.search([]vector.Query{{K: 20}}, false), 1)
+	require.Len(t, s.search([]vector.Query{{K: 20}}), 1)
 	close(proceed)
 	<-started
 	callers.Wait()

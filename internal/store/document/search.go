@@ -2,6 +2,7 @@ package document
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -55,7 +56,9 @@ type Result struct {
 	MissingVectorCount uint64
 	// KeywordWeights is set for a query with a text.
 	KeywordWeights *genpinv1.KeywordWeights
-	// Err is mvcc.ErrBelowFloor or mvcc.ErrClosed, wraps ErrInvalidQuery, is an
+	// IsDeclined is set, without any other field, for a heavy keyword search with is_declinable.
+	IsDeclined bool
+	// Err is mvcc.ErrBelowFloor, mvcc.ErrClosed or that of the context, wraps ErrInvalidQuery, is an
 	// *apierror.Error for values above the response limit, or comes from an inner engine.
 	Err error
 	// FailedStore is the store that Err came from, if one did.
@@ -140,16 +143,16 @@ func (x *Index) IsQuick(requests []*genpinv1.SearchQuery) bool {
 
 // Search returns one result per query. The generation of a query must be completely applied in each
 // of its stores. Any number of goroutines may call it; their queries share passes over the vectors.
-func (x *Index) Search(queries []Query) []Result {
+// Keyword searches and heavy ones end with ctx.
+func (x *Index) Search(ctx context.Context, queries []Query) []Result {
 	results := make([]Result, len(queries))
 	searches := make([]*pendingSearch, 0, len(queries))
-	var keywordSearches sync.WaitGroup
-	defer keywordSearches.Wait()
+	var keywordQueries []keywordQuery
 	for i, query := range queries {
 		search := obtainPendingSearch()
 		search.begin(query, &results[i])
 		if results[i].Err == nil && query.Request.Text != "" {
-			keywordSearches.Go(func() { search.searchKeywords(query.Stores) })
+			keywordQueries = append(keywordQueries, keywordQuery{ctx, search, query.Stores})
 			continue
 		}
 		// Without a schema no document has a vector.
@@ -158,6 +161,9 @@ func (x *Index) Search(queries []Query) []Result {
 			continue
 		}
 		searches = append(searches, search)
+	}
+	if len(keywordQueries) > 0 {
+		defer x.startKeywordSearches(keywordQueries).Wait()
 	}
 	for len(searches) > 0 {
 		// The searches of the first one's space move to the front, so that they share a pass.
@@ -168,14 +174,14 @@ func (x *Index) Search(queries []Query) []Result {
 				count++
 			}
 		}
-		x.runSearches(searches[:count])
+		x.runSearches(ctx, searches[:count])
 		searches = searches[count:]
 	}
 	return results
 }
 
 // runSearches sets the results of searches in one space.
-func (x *Index) runSearches(searches []*pendingSearch) {
+func (x *Index) runSearches(ctx context.Context, searches []*pendingSearch) {
 	queries := make([]vector.Query, len(searches))
 	isHeavy := false
 	for i, search := range searches {
@@ -192,7 +198,13 @@ func (x *Index) runSearches(searches []*pendingSearch) {
 		}
 		isHeavy = isHeavy || isHeavyRequest(request)
 	}
-	for i, found := range searches[0].space.scheduler.search(queries, isHeavy) {
+	var results []vector.Result
+	if space := searches[0].space; isHeavy {
+		results = x.heavyPermits.searchVectors(ctx, space.searcher, queries)
+	} else {
+		results = space.scheduler.search(queries)
+	}
+	for i, found := range results {
 		searches[i].finish(found, x.options.KeepsBodiesInEngine)
 	}
 }

@@ -149,6 +149,9 @@ func (c *readStream) dispatchBatch(batch *readBatch) {
 		c.sendResponse(batch, apierror.New(apierror.Overloaded, "replica %s has %d batches and %d searches in progress", c.node.Name, batchTotal, searchTotal))
 		return
 	}
+	if searchCount > 0 && batch.searchTimeout > 0 {
+		batch.searchDeadline = time.Now().Add(batch.searchTimeout)
+	}
 	c.running.Add(1)
 	c.workers.Go(func() {
 		defer c.running.Done()

@@ -3,6 +3,7 @@ package host
 import (
 	"cmp"
 	"sync"
+	"time"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -34,6 +35,9 @@ type readBatch struct {
 	subkeys          [][]byte
 	newestGeneration uint64
 	acceptsParts     bool
+	// searchTimeout is 0 if the request has none. searchDeadline is zero unless the batch has searches and its own goroutine.
+	searchTimeout  time.Duration
+	searchDeadline time.Time
 
 	results storekit.Results
 	attempt readAttempt
@@ -51,6 +55,8 @@ func (b *readBatch) releaseToPool() {
 	b.id = 0
 	b.newestGeneration = 0
 	b.acceptsParts = false
+	b.searchTimeout = 0
+	b.searchDeadline = time.Time{}
 	b.attempt.session.Reset()
 	b.lookups = b.lookups[:0]
 	b.subkeys = b.subkeys[:0]
@@ -80,6 +86,8 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 			b.id = fields.Integer
 		case storewire.RequestAcceptsParts:
 			b.acceptsParts = fields.Integer != 0
+		case storewire.RequestSearchTimeoutMs:
+			b.searchTimeout = time.Duration(uint32(fields.Integer)) * time.Millisecond
 		case storewire.RequestLookups:
 			err = b.decodeLookup(fields.Bytes)
 		case storewire.RequestWalks:

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -125,7 +126,7 @@ func (h *Host) encodeResponse(ctx context.Context, buffer []byte, batch *readBat
 		}
 		batch.results.Reset(buffer)
 		attempt.readLookups(ctx, batch.lookups, &batch.results)
-		buffer = attempt.appendSearches(ctx, batch.results.Buffer, batch.searches)
+		buffer = attempt.appendSearches(ctx, batch.results.Buffer, batch.searches, batch.searchDeadline)
 		if attempt.finish() {
 			return attempt.schemas.AppendFields(buffer)
 		}
@@ -372,9 +373,15 @@ func checkCapabilities(backend storekit.Backend, query *genpinv1.SearchQuery) *a
 	return nil
 }
 
-func (a *readAttempt) appendSearches(ctx context.Context, buffer []byte, queries []*genpinv1.SearchQuery) []byte {
+// appendSearches ends the searches at deadline, unless that is zero.
+func (a *readAttempt) appendSearches(ctx context.Context, buffer []byte, queries []*genpinv1.SearchQuery, deadline time.Time) []byte {
 	if len(queries) == 0 {
 		return buffer
+	}
+	if !deadline.IsZero() {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, deadline)
+		defer cancel()
 	}
 	a.searches = a.searches[:0]
 	a.backends = a.backends[:0]
@@ -406,6 +413,9 @@ func (a *readAttempt) appendSearches(ctx context.Context, buffer []byte, queries
 func (a *readAttempt) appendSearchOutcome(buffer []byte, search *Search, shardIndex int) []byte {
 	if search.Result.Err != nil {
 		return appendSearchResult(buffer, &genpinv1.SearchResult{Error: a.describeFailure(shardIndex, search.Result.Err)})
+	}
+	if search.Result.IsDeclined {
+		return appendSearchResult(buffer, &genpinv1.SearchResult{IsDeclined: true})
 	}
 	result := &genpinv1.SearchResult{Hits: search.Result.Hits, InvalidDocumentCount: search.Result.InvalidDocumentCount}
 	result.MissingVectorCount = search.Result.MissingVectorCount
