@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"math/bits"
 	"unicode/utf8"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -106,6 +107,19 @@ func Decode(cells []Cell, columns []*genpinv1.Column, packed []byte) ([]Cell, er
 func GetColumnCount(packed []byte) uint64 {
 	header, _ := binary.Uvarint(packed)
 	return header >> 1
+}
+
+// CountValues returns the number of the columns of packed that are not missing. For a malformed row it is at most 8 times
+// its length.
+func CountValues(packed []byte) int {
+	header, headerBytes := binary.Uvarint(packed)
+	count := int(min(header>>1, uint64(8*len(packed))))
+	if header&1 != 0 {
+		for _, missingBits := range packed[headerBytes:min(headerBytes+(count+7)/8, len(packed))] {
+			count -= bits.OnesCount8(missingBits)
+		}
+	}
+	return max(count, 0)
 }
 
 // Check returns the error that Decode would, in a fraction of its time.

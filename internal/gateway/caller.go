@@ -48,6 +48,8 @@ type caller struct {
 	released    chan struct{}
 	hasReleased atomic.Bool
 	isListed    atomic.Bool
+	// preparingCount of its results are being completed or encoded, so the client is not at fault if it takes none.
+	preparingCount atomic.Int32
 }
 
 func newCaller(r receiver, connection net.Conn, unsent *unsentResults) *caller {
@@ -76,6 +78,13 @@ func (c *caller) recordSubmission() {
 	if c.inboxCount.Add(-1) == maxInboxReads-1 {
 		wait.Notify(c.released)
 	}
+}
+
+// prepareResult is largeWorkLock.runWork for work on a delivered read.
+func (c *caller) prepareResult(lock *largeWorkLock, byteCount int, work func()) {
+	c.preparingCount.Add(1)
+	defer c.preparingCount.Add(-1)
+	lock.runWork(byteCount, work)
 }
 
 // releaseRead recycles a delivered read.

@@ -18,6 +18,7 @@ import (
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/gateway/selection"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/readlog"
 	"github.com/bilmora/genpin/internal/security"
@@ -78,7 +79,7 @@ func (s *readService) serveUnaryRead(_ any, ctx context.Context, decode func(any
 		return nil, err
 	}
 	buffer := direct.BufferPool.Get(max(size, minResponseBufferBytes))
-	s.largeWork.runWork(size, func() { *buffer = s.appendResponse((*buffer)[:0], r) })
+	c.prepareResult(s.largeWork, size, func() { *buffer = s.appendResponse((*buffer)[:0], r) })
 	defer c.releaseRead(r)
 	return c.newMessage(buffer), nil
 }
@@ -143,7 +144,7 @@ func (s *readService) executeRead(ctx context.Context, c *caller, r *read.Read) 
 	if !r.ApplyCachedSchema() {
 		s.fetchSchema(ctx, r)
 	}
-	return s.completeRead(r)
+	return s.completeRead(c, r)
 }
 
 // fetchSchema is read.Read.FetchSchema within the read's deadline.
@@ -164,9 +165,18 @@ func (s *readService) awaitRead(ctx context.Context, c *caller, r *read.Read) {
 	}
 }
 
-// completeRead is read.Read.Complete with metrics and traces.
-func (s *readService) completeRead(r *read.Read) (size int) {
-	size = r.Complete()
+// completeRead is read.Read.Complete with metrics and traces. It does not block for a read that IsQuickToEncode.
+func (s *readService) completeRead(c *caller, r *read.Read) (size int) {
+	if r.IsQuickToEncode() {
+		size = r.Complete()
+	} else {
+		c.prepareResult(s.largeWork, r.UnsentBytes, func() {
+			if r.Err == nil && r.UnsentBytes > limits.MaxReadWorkBytes && s.clock.getTime() >= r.Deadline {
+				r.Err = errCompletionLate
+			}
+			size = r.Complete()
+		})
+	}
 	if !r.IsPing {
 		s.metrics.observeRead(r)
 		s.tracer.recordRead(r)
@@ -183,6 +193,8 @@ func getReadTimeout(ctx context.Context) time.Duration {
 	remaining := time.Until(deadline)
 	return max(remaining-min(remaining/10, maxResponseMargin), 1)
 }
+
+var errCompletionLate = apierror.New(apierror.Overloaded, "the read reached its deadline behind other large results; retry with backoff")
 
 // errImpaired has no reason, like a broken connection, so that clients try another gateway.
 var errImpaired = &apierror.Error{Code: codes.Unavailable, Message: "the gateway has lost the coordinators or a store"}

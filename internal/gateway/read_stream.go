@@ -298,7 +298,7 @@ func (r *readStream) appendQuickResults(message []byte) []byte {
 	results := r.takeResults(true)
 	defer r.recycleResults(results)
 	for _, finished := range results {
-		r.service.completeRead(finished)
+		r.service.completeRead(r.caller, finished)
 	}
 	return r.appendResults(message, results)
 }
@@ -310,7 +310,7 @@ func (r *readStream) sendResults() error {
 	first := 0
 	batchBytes := 0
 	for index, finished := range results {
-		size := r.service.completeRead(finished)
+		size := r.service.completeRead(r.caller, finished)
 		if index > first && batchBytes+size > resultBatchBytes {
 			if err := r.sendBatch(results[first:index], batchBytes); err != nil {
 				return err
@@ -328,7 +328,7 @@ func (r *readStream) sendResults() error {
 
 func (r *readStream) sendBatch(results []*read.Read, size int) error {
 	buffer := direct.BufferPool.Get(max(size, minResponseBufferBytes))
-	r.service.largeWork.runWork(size, func() { *buffer = r.appendResults((*buffer)[:0], results) })
+	r.caller.prepareResult(r.service.largeWork, size, func() { *buffer = r.appendResults((*buffer)[:0], results) })
 	return r.stream.SendMsg(r.caller.newMessage(buffer))
 }
 

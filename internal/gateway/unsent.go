@@ -88,7 +88,7 @@ func (u *unsentResults) checkCallers() (stalled []*caller) {
 		// One caller is bounded by its own limit and its executing reads, whose sizes are unknown when they start. Alone it
 		// must not block others' large reads, or lose a connection that it may share with other calls.
 		totalBytes += min(ownBytes, limits.MaxGatewayUnsentBytes/2)
-		if c.hasReleased.Swap(false) {
+		if c.hasReleased.Swap(false) || c.preparingCount.Load() > 0 {
 			u.stalledTimes[pointer] = 0
 			continue
 		}

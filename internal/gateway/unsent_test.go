@@ -30,3 +30,18 @@ func TestOneStalledCallerDoesNotFillTheGateway(t *testing.T) {
 	require.True(t, unsent.isBlocked(newCaller(unaryReceiver{}, nil, unsent), largeLoop, 0))
 	runtime.KeepAlive([]*caller{first, second})
 }
+
+// K1380
+func TestCallerIsNotStalledWhileItsResultIsPrepared(t *testing.T) {
+	unsent := newUnsentResults()
+	waiting := newCaller(unaryReceiver{}, nil, unsent)
+	stalled := newCaller(unaryReceiver{}, nil, unsent)
+	unsent.acquireBytes(waiting, limits.MaxGatewayUnsentBytes)
+	unsent.acquireBytes(stalled, limits.MaxGatewayUnsentBytes)
+	waiting.prepareResult(nil, 0, func() {
+		for range limits.UnsentResultTimeout / unsentCheckPeriod {
+			unsent.checkCallers()
+		}
+		require.Equal(t, []*caller{stalled}, unsent.checkCallers())
+	})
+}

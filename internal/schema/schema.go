@@ -37,6 +37,13 @@ type Group struct {
 	columnIndexes  map[string]int
 	droppedIndexes []int
 	usesSecondSlot bool
+	// The lengths of the longest name of a column, and of all together.
+	maxNameBytes, totalNameBytes int
+}
+
+// BoundNameBytes returns the most that the names of columnCount columns can have together.
+func (g *Group) BoundNameBytes(columnCount int) int {
+	return min(columnCount*g.maxNameBytes, g.totalNameBytes)
 }
 
 // NewIndex indexes schema, which may be nil and must not change afterwards.
@@ -57,6 +64,8 @@ func NewIndex(schema *genpinv1.Schema) *Index {
 		indexed := &Group{FeatureGroupSchema: group, columnIndexes: make(map[string]int, len(group.Columns))}
 		for i, column := range group.Columns {
 			indexed.columnIndexes[column.Name] = i
+			indexed.maxNameBytes = max(indexed.maxNameBytes, len(column.Name))
+			indexed.totalNameBytes += len(column.Name)
 			if column.EndGeneration != 0 {
 				indexed.droppedIndexes = append(indexed.droppedIndexes, i)
 			}

@@ -17,7 +17,7 @@ const (
 
 // WorkPerByte is about the nanoseconds that it takes to visit the texts of an encoded list of short values, and to make
 // and look up their keys.
-const WorkPerByte = 16
+const WorkPerByte = 8
 
 // appendLabelNumber appends a finite number as the value of a label.
 func appendLabelNumber(destination []byte, number float64) []byte {

@@ -19,6 +19,12 @@ const (
 	maxUnindexedValues    = 32
 	indexEntryBytes       = 32
 	maxPooledValueSetSize = 16 << 10
+
+	// The work of a node's lookup covers the first freeValueBytes of its value. A further one may be compared with
+	// maxUnindexedValues others.
+	freeValueBytes      = 64
+	collectedByteWork   = 2 * values.WorkPerByte
+	skippedPropertyWork = 8
 )
 
 // Collector asks for the distinct values of one property of the nodes at one hop.
@@ -40,8 +46,8 @@ func (q *Query) CollectsIDs() bool {
 // NoFilterIndex is the FilterIndex of a Collector that no element of DocumentQuery.filters needs.
 const NoFilterIndex = -1
 
-// collectNode adds the property's values in an encoded Node, or its id, to set.
-func (c *Collector) collectNode(id, node []byte, set *ValueSet) *apierror.Error {
+// collectNode adds the property's values in an encoded Node, or its id, to set. See Walker.RemainingWork.
+func (c *Collector) collectNode(id, node []byte, set *ValueSet, remainingWork *int) *apierror.Error {
 	if c.Property == IDProperty {
 		set.addValue(id)
 		if set.count > limits.MaxEntities {
@@ -49,13 +55,17 @@ func (c *Collector) collectNode(id, node []byte, set *ValueSet) *apierror.Error 
 		}
 		return nil
 	}
-	entries := wire.Reader{Rest: findField(node, fieldnumber.NodeProperties)}
-	for entries.Next() {
+	var value []byte
+	for entries := (wire.Reader{Rest: findField(node, fieldnumber.NodeProperties)}); entries.Next(); *remainingWork -= skippedPropertyWork {
 		if string(findField(entries.Bytes, fieldnumber.FieldsEntryKey)) == c.Property {
-			values.VisitTexts(findField(entries.Bytes, fieldnumber.FieldsEntryValue), set.addText)
+			value = findField(entries.Bytes, fieldnumber.FieldsEntryValue)
 			break
 		}
 	}
+	if *remainingWork -= max(len(value)-freeValueBytes, 0) * collectedByteWork; *remainingWork < 0 {
+		return ErrWorkExceeded
+	}
+	values.VisitTexts(value, set.addText)
 	if set.count > limits.MaxFilterValues {
 		return apierror.NewLimitExceeded(c.getFieldName(), set.count, limits.MaxFilterValues, "or more values")
 	}

@@ -2,7 +2,6 @@ package walk
 
 import (
 	"fmt"
-	"math"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
@@ -111,14 +110,14 @@ func (f *Filters) getEncoding() []byte {
 }
 
 // rejectsEdge reports whether the stored value of an edge of hop fails its predicate.
-func (f *Filters) rejectsEdge(hop int, edge []byte) bool {
-	return f.edges[hop] != nil && !storewire.IsMark(edge) && !f.edges[hop].MatchDocument(nil, edge, new(math.MaxInt))
+func (f *Filters) rejectsEdge(hop int, edge []byte, remainingWork *int) bool {
+	return f.edges[hop] != nil && !storewire.IsMark(edge) && !f.edges[hop].MatchDocument(nil, edge, remainingWork)
 }
 
 // rejectsNode reports whether the stored value of a node at hop fails its predicate.
-func (f *Filters) rejectsNode(hop int, node []byte) bool {
+func (f *Filters) rejectsNode(hop int, node []byte, remainingWork *int) bool {
 	if f.nodes[hop] == nil || storewire.IsMark(node) {
 		return false
 	}
-	return !f.nodes[hop].MatchDocument(nil, findField(node, fieldnumber.NodeProperties), new(math.MaxInt))
+	return !f.nodes[hop].MatchDocument(nil, findField(node, fieldnumber.NodeProperties), remainingWork)
 }

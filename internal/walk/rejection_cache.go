@@ -37,7 +37,7 @@ func (w *Walker) rejectsValue(source, target *vertex, value []byte) bool {
 		sourceID = source.id
 	}
 	if len(value) < minCachedValueBytes {
-		return evaluate(target.hop, value)
+		return evaluate(target.hop, value, &w.RemainingWork)
 	}
 	cache := &w.rejections
 	item := filteredItem{target.hop, string(sourceID), string(target.id)}
@@ -47,7 +47,7 @@ func (w *Walker) rejectsValue(source, target *vertex, value []byte) bool {
 	if cache.isRejected == nil || cache.byteCount > maxRejectionCacheBytes {
 		*cache = rejectionCache{isRejected: map[filteredItem]bool{}}
 	}
-	isRejected := evaluate(target.hop, value)
+	isRejected := evaluate(target.hop, value, &w.RemainingWork)
 	cache.isRejected[item] = isRejected
 	cache.byteCount += rejectionOverheadBytes + len(item.sourceID) + len(item.id)
 	return isRejected

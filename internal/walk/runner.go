@@ -2,6 +2,7 @@ package walk
 
 import (
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/bilmora/genpin/internal/apierror"
@@ -175,6 +176,7 @@ func (r *Runner) planRound(walks []hostWalk, source Source) bool {
 		walk.isActive = false
 		lookupCount, err := walk.walker.Advance()
 		walk.isAbandoned = err != nil
+		r.spendWalkerWork(walk)
 		affordableCount := r.getBudget(walk) / lookupCost
 		for index := 0; index < lookupCount && affordableCount > 0; index++ {
 			reader := source.GetReader(walk.walker.fetches[index].id, walk.generation)
@@ -234,6 +236,7 @@ func (r *Runner) readFetch(fetch *hostFetch) {
 	if err == nil && walk.walker.AddResult(fetch.index, &r.result) {
 		walk.isActive = true
 	}
+	r.spendWalkerWork(walk)
 }
 
 // readLookup answers a Walker's lookup. The slices of result alias rows.
@@ -260,6 +263,12 @@ func readLookup(reader mvcc.Reader, generation uint64, lookup *storewire.Lookup,
 }
 
 func (r *Runner) getBudget(walk *hostWalk) int { return walk.ownBudget + r.sharedBudget }
+
+// spendWalkerWork charges what the filters and the collectors have cost since its last call.
+func (r *Runner) spendWalkerWork(walk *hostWalk) {
+	r.spendBudget(walk, math.MaxInt-walk.walker.RemainingWork)
+	walk.walker.RemainingWork = math.MaxInt
+}
 
 func (r *Runner) spendBudget(walk *hostWalk, cost int) {
 	ownCost := min(cost, walk.ownBudget)

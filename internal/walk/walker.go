@@ -12,6 +12,7 @@
 package walk
 
 import (
+	"math"
 	"slices"
 
 	"github.com/bilmora/genpin/internal/apierror"
@@ -19,6 +20,9 @@ import (
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 )
+
+// ErrWorkExceeded is the error of a Walker whose RemainingWork is negative.
+var ErrWorkExceeded = apierror.New(apierror.Internal, "the walk exceeds its work limit")
 
 // Query describes a walk. The Walker retains its slices.
 type Query struct {
@@ -41,6 +45,9 @@ type Walker struct {
 	Page []byte
 	// NextCursor is the position of the next page, or empty.
 	NextCursor []byte
+	// RemainingWork falls by what the filters and the collectors cost, in about nanoseconds. Start makes it unlimited, and
+	// the caller may then set it. Once it is negative, the walk evaluates nothing more, and Advance fails.
+	RemainingWork int
 
 	query Query
 	pool  *Pool
@@ -72,6 +79,7 @@ func (w *Walker) Start(query Query, pool *Pool) {
 	*w = Walker{
 		Page:           w.Page[:0],
 		NextCursor:     w.NextCursor[:0],
+		RemainingWork:  math.MaxInt,
 		query:          query,
 		pool:           pool,
 		path:           w.path,
@@ -150,6 +158,9 @@ func (w *Walker) Release() {
 // Advance continues the traversal and returns the number of lookups that it needs next, or 0 at the end.
 // The caller passes the results to AddResult before it calls Advance again. A lookup without a result is planned again.
 func (w *Walker) Advance() (lookupCount int, err *apierror.Error) {
+	if w.RemainingWork < 0 {
+		return 0, ErrWorkExceeded
+	}
 	if w.startFailure != nil {
 		return 0, w.startFailure
 	}
@@ -227,7 +238,7 @@ func (w *Walker) visitVertex(v *vertex) *apierror.Error {
 		if collector.Hop != v.hop {
 			continue
 		}
-		if err := collector.collectNode(v.id, v.node, &w.collected[index]); err != nil {
+		if err := collector.collectNode(v.id, v.node, &w.collected[index], &w.RemainingWork); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package walk
 import (
 	"fmt"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -284,7 +285,7 @@ func TestCollectorFormatsValues(t *testing.T) {
 	collector := Collector{Property: "p"}
 	var set ValueSet
 	list := []any{"text", "", 12, 0.5, 1e21, true, false, nil, map[string]any{"p": "nested"}, []any{"inner"}}
-	require.Nil(t, collector.collectNode(nil, encodeNode(map[string]any{"other": "x", "p": list}), &set))
+	require.Nil(t, collector.collectNode(nil, encodeNode(map[string]any{"other": "x", "p": list}), &set, new(math.MaxInt)))
 	require.ElementsMatch(t, []string{"text", "", "12", "0.5", "1e+21", "true", "false", "inner"}, listValues(&set))
 }
 

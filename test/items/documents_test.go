@@ -12,7 +12,6 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/cluster"
-	"github.com/bilmora/genpin/internal/limits"
 )
 
 const (
@@ -177,15 +176,14 @@ func TestOwnerWithManyOrLargeDocuments(t *testing.T) {
 	}
 	c.appendEvents(events...)
 	assert.Equal(t, []string{"2499", "2498", "2497"}, listDocuments(c.read(search)))
-	largeText := strings.Repeat("x", limits.MaxOwnDocumentBytes/32)
+	largeText := strings.Repeat("x", 512<<10)
 	for index := range 32 {
 		c.appendEvents(fmt.Sprintf(format, 3000+index, largeText))
 		if index == 20 {
 			assert.Equal(t, []string{"3020", "3019", "3018"}, listDocuments(c.read(search)))
 		}
 	}
-	_, err := c.tryRead(search)
-	assert.Equal(t, apierror.LimitExceeded, apierror.GetReason(err), err)
+	assert.Equal(t, []string{"3031", "3030", "3029"}, listDocuments(c.read(search)))
 	assert.Equal(t, largeText, c.read(`"documents": {"ids": ["3031"], "owner_id": "eve"}`).Documents[0].Text)
 }
 

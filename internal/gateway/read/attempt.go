@@ -70,7 +70,8 @@ type Stores interface {
 // Workspace is what the attempts of one loop share. It is not safe for concurrent use.
 type Workspace struct {
 	Cache *cache.Cache
-	// MaxWorkBytes bounds the sum of an attempt's request, results and documents, and with it its time and memory.
+	// MaxWorkBytes bounds the sum of an attempt's request, results and response, and with it its time and memory. Computation
+	// beyond copying those counts too, a byte for about each nanosecond.
 	MaxWorkBytes int
 	// MissedBodyCount counts the bodies that no cache had, until the loop resets it.
 	MissedBodyCount int
@@ -94,7 +95,7 @@ type attempt struct {
 	// pendingCounts are the unanswered queries of each part.
 	pendingCounts [partCount]int32
 	workBytes     int
-	// suspendedPart is the walk that Resume continues.
+	// suspendedPart is the walk or the scan that Resume continues.
 	suspendedPart part
 
 	// schemaGeneration identifies the schema of the attempt's generation, once a replica has answered.
@@ -108,7 +109,9 @@ type attempt struct {
 	entities       []featureEntity
 	// unmergedFeatureBytes is the size of the features of entities.
 	unmergedFeatureBytes int
-	walker               walk.Walker
+	// featureNameBytes is about by how much Complete will lengthen the features.
+	featureNameBytes int
+	walker           walk.Walker
 	// pageParts precede walker.Page in a large page.
 	pageParts [][]byte
 	// filterWalker is nil until a read needs it, which few do.
@@ -173,6 +176,13 @@ func (r *Read) chargeWork(size int) *apierror.Error {
 	return r.checkWork(0)
 }
 
+func (r *Read) getRemainingWork() int { return r.workspace.MaxWorkBytes - r.workBytes }
+
+// setRemainingWork takes a result of getRemainingWork from which some work has been subtracted.
+func (r *Read) setRemainingWork(remainingWork int) *apierror.Error {
+	return r.chargeWork(r.getRemainingWork() - remainingWork)
+}
+
 // checkWork fails if the attempt cannot afford size more bytes.
 func (r *Read) checkWork(size int) *apierror.Error {
 	if r.workBytes+size > r.workspace.MaxWorkBytes {
@@ -188,7 +198,10 @@ func (r *Read) AddResult(query Query, result []byte) *apierror.Error {
 		return err
 	}
 	if query.part == searchPart {
-		return r.addSearchResult(int(query.index), result)
+		if err := r.addSearchResult(int(query.index), result); err != nil || r.documents.own == nil {
+			return err
+		}
+		return r.advanceOwnScans()
 	}
 	if query.index == hostWalkIndex {
 		return r.addHostWalk(query.part, result)
@@ -210,6 +223,26 @@ func (r *Read) AddResult(query Query, result []byte) *apierror.Error {
 		return r.addOwnRows(int(query.index), decoded)
 	}
 	return r.addWalkLookup(query, decoded)
+}
+
+// trySuspend reports whether p, which has just ended a round, waits for Resume.
+func (r *Read) trySuspend(p part) bool {
+	// Without an unanswered query, the attempt can wait for any time.
+	if !r.IsComplete() || !r.stores.IsTimeSliceOver() || !r.stores.TrySuspend(r.GetRetainedBytes()+r.getWalker(p).GetRetainedBytes()) {
+		return false
+	}
+	r.suspendedPart = p
+	r.pendingCounts[p]++
+	return true
+}
+
+// Resume continues an attempt after Stores.TrySuspend, like AddResult.
+func (r *Read) Resume() *apierror.Error {
+	r.pendingCounts[r.suspendedPart]--
+	if r.suspendedPart == ownPart {
+		return r.continueOwnScans()
+	}
+	return r.advanceWalk(r.suspendedPart)
 }
 
 // IsComplete reports whether the attempt has all its results.

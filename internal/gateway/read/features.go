@@ -8,6 +8,14 @@ import (
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 	"github.com/bilmora/genpin/internal/wire/fieldnumber"
+	"github.com/bilmora/genpin/row"
+)
+
+const (
+	// namedValueBytes is about by how much a value grows in a google.protobuf.Struct, besides its name.
+	namedValueBytes = 12
+	// columnWorkBytes is what each column of the schema costs in the rewrite of a row, even if the row lacks it.
+	columnWorkBytes = 4
 )
 
 // featureEntity is the state of one entity's lookups. Its index in attempt.entities is that of their queries.
@@ -57,6 +65,9 @@ func (r *Read) addFeatures(index int, result *storewire.LookupResult) *apierror.
 	if result.RequiredBytes > 0 {
 		return r.continueFeatures(index, result.RequiredBytes)
 	}
+	if err := r.chargeFeatureRewrite(result.Rows); err != nil {
+		return err
+	}
 	entity := &r.entities[index]
 	if index == 0 {
 		r.features = r.appendRows(r.features, entity.id, result)
@@ -81,6 +92,33 @@ func (r *Read) addFeatures(index int, result *storewire.LookupResult) *apierror.
 		receivedBytes = len(r.features)
 	}
 	return r.continueFeatures(index, max(receivedBytes, initialByteLimit))
+}
+
+// chargeFeatureRewrite counts what Complete will spend on rows. Until their schema is cached, it assumes the longest names.
+func (r *Read) chargeFeatureRewrite(rows []storewire.Row) *apierror.Error {
+	index := r.factory.schemas.FindSchema(r.schemaGeneration)
+	if r.featureQuery.Packed && (index == nil || !index.HasHiddenValues) {
+		return nil
+	}
+	nameBytes, columnCount := 0, 0
+	for _, stored := range rows {
+		var group *schema.Group
+		if index != nil {
+			group, _ = index.FindSlot(stored.Subkey)
+		}
+		valueCount := row.CountValues(stored.Value)
+		if group == nil {
+			nameBytes += valueCount * (limits.MaxNameBytes + namedValueBytes)
+			continue
+		}
+		nameBytes += group.BoundNameBytes(valueCount) + valueCount*namedValueBytes
+		columnCount += len(group.Columns)
+	}
+	if r.featureQuery.Packed {
+		nameBytes = 0
+	}
+	r.featureNameBytes = min(r.featureNameBytes+nameBytes, limits.MaxResponseBytes)
+	return r.chargeWork(nameBytes + columnCount*columnWorkBytes)
 }
 
 // appendRows appends a GetContextResponse.features field for each row of result.

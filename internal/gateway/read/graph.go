@@ -1,6 +1,8 @@
 package read
 
 import (
+	"cmp"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/storewire"
@@ -85,33 +87,31 @@ func (r *Read) addWalkLookup(query Query, result *storewire.LookupResult) *apier
 	if !r.hasFormat5 {
 		r.getWalker(query.part).UseFormat4Times()
 	}
-	if !r.getWalker(query.part).AddResult(int(query.index), result) {
+	walker := r.getWalker(query.part)
+	walker.RemainingWork = r.getRemainingWork()
+	isPossible := walker.AddResult(int(query.index), result)
+	if err := r.setRemainingWork(walker.RemainingWork); err != nil {
+		return err
+	}
+	if !isPossible {
 		return ErrProtocol
 	}
 	if r.pendingCounts[query.part] > 0 {
 		return nil
 	}
 	r.stores.EndRound(Query{part: query.part})
-	// No query is unanswered, so the walk can wait here for any time.
-	if r.IsComplete() && r.stores.IsTimeSliceOver() && r.stores.TrySuspend(r.GetRetainedBytes()+r.getWalker(query.part).GetRetainedBytes()) {
-		r.suspendedPart = query.part
-		r.pendingCounts[query.part]++
+	if r.trySuspend(query.part) {
 		return nil
 	}
 	return r.advanceWalk(query.part)
 }
 
-// Resume continues an attempt after Stores.TrySuspend, like AddResult.
-func (r *Read) Resume() *apierror.Error {
-	r.pendingCounts[r.suspendedPart]--
-	return r.advanceWalk(r.suspendedPart)
-}
-
 // advanceWalk requests the walk's next round, or at its end starts the queries that wait for it.
 func (r *Read) advanceWalk(p part) *apierror.Error {
 	walker := r.getWalker(p)
+	walker.RemainingWork = r.getRemainingWork()
 	lookupCount, err := walker.Advance()
-	if err != nil {
+	if err = cmp.Or(r.setRemainingWork(walker.RemainingWork), err); err != nil {
 		return err
 	}
 	if lookupCount == 0 {

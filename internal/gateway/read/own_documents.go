@@ -3,23 +3,18 @@ package read
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
-	"slices"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
-	"github.com/bilmora/genpin/internal/keyword"
-	"github.com/bilmora/genpin/internal/limits"
-	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/storewire"
-	"github.com/bilmora/genpin/internal/vector"
 )
 
-// The stores keep an owner's documents under one key, in no index. A read scans that key beside its search, and Complete
-// ranks the rows outside the loop, once the schema has given the metric.
+// The stores keep an owner's documents under one key, in no index. A read scans that key beside its search. It ranks the
+// rows of each round before it requests the next, and keeps only the best. So its memory does not grow with the owner's
+// documents, and its work counts towards the limits of its loop, and ends at its deadline.
 
-// The scans of an owner's key.
+// The scans of an owner's key. Both are ordered by the documents' ids.
 const (
 	documentScan = iota
 	// vectorScan is needed only for a named vector.
@@ -27,11 +22,11 @@ const (
 	scanCount
 )
 
-// maxOwnScanRows bounds one lookup of a scan.
-const maxOwnScanRows = 1024
-
-var errOwnDocumentsTooLarge = apierror.NewLimitExceeded("documents.owner_id",
-	limits.MaxOwnDocumentBytes+1, limits.MaxOwnDocumentBytes, "or more bytes of own documents and their vectors")
+// One lookup of a scan returns at most maxOwnScanRows, and at most maxOwnScanBytes unless one row has more.
+const (
+	maxOwnScanRows  = 1024
+	maxOwnScanBytes = 1 << 20
+)
 
 // ownDocuments is the state of the search of one owner's documents.
 type ownDocuments struct {
@@ -39,16 +34,31 @@ type ownDocuments struct {
 	search []byte
 	// keywordWeights are the encoded KeywordWeights of the shared documents' search, if the query has a text.
 	keywordWeights []byte
-	// rows has the result of each scan, ascending by subkey.
-	rows      [scanCount][]storewire.Row
-	byteCount int
+	scans          [scanCount]ownScan
+	// ranker is nil until the first document is ranked.
+	ranker *ownRanker
 }
+
+type ownScan struct {
+	prefix []byte
+	// rows are those of the last lookup that have not been used. lastSubkey is that of its last row.
+	rows       []storewire.Row
+	lastSubkey []byte
+	// lastBytes is the size of that lookup's rows, and byteLimit the limit of the next.
+	lastBytes, byteLimit int
+	isPending, hasMore   bool
+}
+
+func (s *ownScan) isFinished() bool { return len(s.rows) == 0 && !s.hasMore }
+
+// getID returns the id of the document of the first row.
+func (s *ownScan) getID() []byte { return bytes.TrimPrefix(s.rows[0].Subkey, s.prefix) }
 
 func (o *ownDocuments) getByteCount() int {
 	if o == nil {
 		return 0
 	}
-	return len(o.search) + o.byteCount
+	return len(o.search) + o.scans[documentScan].lastBytes + o.scans[vectorScan].lastBytes + o.ranker.getByteCount()
 }
 
 // checkOwner checks what names the owner, if anything does.
@@ -81,173 +91,81 @@ func (r *Read) resolveOwner() *apierror.Error {
 	return nil
 }
 
-// getScanPrefix returns the row whose subkey begins those of scan.
-func (r *Read) getScanPrefix(scan int) storewire.DocumentRow {
-	row := storewire.DocumentRow{OwnerID: r.documents.ownerID}
-	if scan == vectorScan {
-		row.VectorName = r.documentQuery.VectorName
-	}
-	return row
-}
-
 func (r *Read) startOwnScans(search []byte) {
-	r.documents.own = &ownDocuments{search: bytes.Clone(search)}
-	r.requestOwnRows(documentScan, initialByteLimit)
-	if r.documentQuery.VectorName != "" {
-		r.requestOwnRows(vectorScan, initialByteLimit)
+	own := &ownDocuments{search: bytes.Clone(search)}
+	r.documents.own = own
+	prefix := storewire.DocumentRow{OwnerID: r.documents.ownerID}
+	own.scans[documentScan] = ownScan{prefix: prefix.AppendSubkey(nil), byteLimit: initialByteLimit, hasMore: true}
+	r.requestOwnRows(documentScan)
+	if prefix.VectorName = r.documentQuery.VectorName; prefix.VectorName != "" {
+		own.scans[vectorScan] = ownScan{prefix: prefix.AppendSubkey(nil), byteLimit: initialByteLimit, hasMore: true}
+		r.requestOwnRows(vectorScan)
 	}
 }
 
-func (r *Read) requestOwnRows(scan, byteLimit int) {
-	prefix := r.getScanPrefix(scan)
-	lookup := &storewire.Lookup{
-		Key: prefix.AppendKey(nil), ScanPrefix: prefix.AppendSubkey(nil), ScanLimit: maxOwnScanRows, ByteLimit: byteLimit,
-	}
-	if rows := r.documents.own.rows[scan]; len(rows) > 0 {
-		lookup.ScanAfter = rows[len(rows)-1].Subkey
-	}
-	r.addLookup(ownPart, scan, genpinv1.Store_STORE_DOCUMENT, lookup)
+func (r *Read) requestOwnRows(index int) {
+	scan := &r.documents.own.scans[index]
+	scan.isPending = true
+	r.addLookup(ownPart, index, genpinv1.Store_STORE_DOCUMENT, &storewire.Lookup{
+		Key:        storewire.DocumentRow{OwnerID: r.documents.ownerID}.AppendKey(nil),
+		ScanPrefix: scan.prefix, ScanAfter: scan.lastSubkey, ScanLimit: maxOwnScanRows, ByteLimit: scan.byteLimit,
+	})
 }
 
-func (r *Read) addOwnRows(scan int, result *storewire.LookupResult) *apierror.Error {
-	// rowOverheadBytes makes the limit bound the number of rows too.
-	const rowOverheadBytes = 256
-	own := r.documents.own
-	usesDefaultVector := r.hasRanking(vectorRanking) && r.documentQuery.VectorName == ""
-	for _, row := range result.Rows {
-		if scan == documentScan && !usesDefaultVector && !storewire.IsMark(row.Value) {
-			// Only some replicas still have a dropped default vector, so it must not count towards the limit.
-			_, row.Value = storewire.SplitDocument(row.Value)
-		}
-		own.byteCount += rowOverheadBytes + len(row.Subkey) + len(row.Value)
-		row = storewire.Row{Subkey: bytes.Clone(row.Subkey), Value: bytes.Clone(row.Value), Generation: row.Generation}
-		own.rows[scan] = append(own.rows[scan], row)
-	}
-	switch {
-	case own.byteCount > limits.MaxOwnDocumentBytes:
-		return errOwnDocumentsTooLarge
-	case !result.HasMore && result.RequiredBytes == 0:
-		return nil
-	case len(result.Rows) == 0 && result.RequiredBytes == 0:
+func (r *Read) addOwnRows(index int, result *storewire.LookupResult) *apierror.Error {
+	if len(result.Rows) == 0 && result.RequiredBytes == 0 && result.HasMore {
 		return ErrProtocol
 	}
-	byteLimit := max(result.RequiredBytes, own.byteCount, initialByteLimit)
-	if err := r.checkWork(byteLimit); err != nil {
-		return err
+	scan := &r.documents.own.scans[index]
+	scan.isPending = false
+	scan.hasMore = result.HasMore || result.RequiredBytes > 0
+	scan.lastBytes = 0
+	for _, row := range result.Rows {
+		scan.lastBytes += len(row.Subkey) + len(row.Value)
+		scan.lastSubkey = bytes.Clone(row.Subkey)
+		scan.rows = append(scan.rows, storewire.Row{Subkey: scan.lastSubkey, Value: bytes.Clone(row.Value), Generation: row.Generation})
 	}
-	r.requestOwnRows(scan, byteLimit)
+	scan.byteLimit = max(min(2*scan.lastBytes, maxOwnScanBytes), result.RequiredBytes, initialByteLimit)
+	return r.advanceOwnScans()
+}
+
+// advanceOwnScans ranks the documents for which everything has arrived, and continues the scans that have run out of rows.
+func (r *Read) advanceOwnScans() *apierror.Error {
+	own := r.documents.own
+	if r.hasRanking(keywordRanking) && own.keywordWeights == nil {
+		return nil
+	}
+	documents, vectors := &own.scans[documentScan], &own.scans[vectorScan]
+	for ; len(documents.rows) > 0; documents.rows = documents.rows[1:] {
+		for len(vectors.rows) > 0 && bytes.Compare(vectors.getID(), documents.getID()) < 0 {
+			vectors.rows = vectors.rows[1:]
+		}
+		if len(vectors.rows) == 0 && vectors.hasMore {
+			break
+		}
+		var namedVector []byte
+		if len(vectors.rows) > 0 && bytes.Equal(vectors.getID(), documents.getID()) {
+			namedVector = vectors.rows[0].Value
+		}
+		if err := r.offerOwnDocument(string(documents.getID()), documents.rows[0], namedVector); err != nil {
+			return err
+		}
+	}
+	if documents.isFinished() || r.trySuspend(ownPart) {
+		return nil
+	}
+	return r.continueOwnScans()
+}
+
+func (r *Read) continueOwnScans() *apierror.Error {
+	for index, scan := range r.documents.own.scans {
+		if len(scan.rows) > 0 || scan.isPending || !scan.hasMore {
+			continue
+		}
+		if err := r.checkWork(scan.byteLimit); err != nil {
+			return err
+		}
+		r.requestOwnRows(index)
+	}
 	return nil
-}
-
-// rankOwnDocuments replaces the shared hits by the best k of those and the owner's documents.
-func (r *Read) rankOwnDocuments() *apierror.Error {
-	d := &r.documents
-	rankings, err := r.scoreOwnDocuments()
-	if err != nil {
-		return apierror.New(apierror.Internal, "a stored own document does not match the schema: %v", err)
-	}
-	r.combineRankings(rankings)
-	d.own = nil
-	d.bodyBytes = 0
-	for index := range d.entries {
-		d.bodyBytes += d.entries[index].GetBodySize()
-	}
-	return nil
-}
-
-// ownScorers has nil for a ranking that the query lacks.
-type ownScorers struct {
-	vector  *vector.Scorer
-	keyword *keyword.Scorer
-}
-
-func (r *Read) newOwnScorers() (scorers ownScorers, err error) {
-	if r.hasRanking(keywordRanking) {
-		if scorers.keyword, err = r.newKeywordScorer(); err != nil {
-			return scorers, err
-		}
-	}
-	if !r.hasRanking(vectorRanking) {
-		return scorers, nil
-	}
-	options, err := vector.NewOptions(r.schema.FindVector(r.documentQuery.VectorName))
-	if err == nil {
-		scorers.vector, err = vector.NewScorer(options, r.documentQuery.Vector)
-	}
-	return scorers, err
-}
-
-// scoreOwnDocuments returns the owner's documents that match each ranking, and counts those that it cannot use.
-func (r *Read) scoreOwnDocuments() (rankings [rankingCount][]rankedDocument, err error) {
-	d := &r.documents
-	if len(d.own.rows[documentScan]) == 0 {
-		return rankings, nil
-	}
-	search := &genpinv1.SearchQuery{}
-	if err := search.UnmarshalVTUnsafe(d.own.search); err != nil {
-		return rankings, err
-	}
-	search.IsBeforeFormat_5 = !r.hasFormat5
-	isMatch, refusal := predicate.CompileSearch(search)
-	if refusal != nil {
-		return rankings, refusal
-	}
-	scorers, err := r.newOwnScorers()
-	if err != nil {
-		return rankings, err
-	}
-	key := r.getScanPrefix(documentScan).AppendKey(nil)
-	for _, stored := range d.own.rows[documentScan] {
-		if storewire.IsMark(stored.Value) {
-			d.invalidCount++
-			continue
-		}
-		row := storewire.DecodeDocumentRow(key, stored.Subkey)
-		document, err := r.decodeOwnDocument(row, stored.Value)
-		if err != nil {
-			return rankings, err
-		}
-		if scorers.vector != nil && len(document.Vector) == 0 {
-			d.missingVectorCount++
-		}
-		if !isMatch(document) {
-			continue
-		}
-		candidate := rankedDocument{entry: r.buildEntry(row, stored), isOwn: true}
-		if scorers.vector != nil && len(document.Vector) > 0 {
-			if candidate.score, err = scorers.vector.ComputeScore(document.Vector); err != nil {
-				return rankings, err
-			}
-			rankings[vectorRanking] = append(rankings[vectorRanking], candidate)
-		}
-		if scorers.keyword == nil {
-			continue
-		}
-		if candidate.score = scorers.keyword.ComputeScore(getBytes(document.Text)); candidate.score > 0 {
-			rankings[keywordRanking] = append(rankings[keywordRanking], candidate)
-		}
-	}
-	return rankings, nil
-}
-
-// decodeOwnDocument returns the document of row with the searched vector, or without any if it has no usable one.
-func (r *Read) decodeOwnDocument(row storewire.DocumentRow, value []byte) (*genpinv1.StoredDocument, error) {
-	document := &genpinv1.StoredDocument{}
-	if err := document.UnmarshalVTUnsafe(value); err != nil || r.documentQuery.VectorName == "" {
-		return document, err
-	}
-	row.VectorName = r.documentQuery.VectorName
-	vectors := r.documents.own.rows[vectorScan]
-	index, exists := slices.BinarySearchFunc(vectors, row.AppendSubkey(nil), func(stored storewire.Row, subkey []byte) int {
-		return bytes.Compare(stored.Subkey, subkey)
-	})
-	if !exists || storewire.IsMark(vectors[index].Value) {
-		return document, nil
-	}
-	stored := &genpinv1.StoredVector{}
-	err := stored.UnmarshalVTUnsafe(vectors[index].Value)
-	if digest := sha256.Sum256(getBytes(document.Text)); bytes.Equal(digest[:], stored.TextSha256) {
-		document.Vector = stored.Vector
-	}
-	return document, err
 }

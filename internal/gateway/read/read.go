@@ -160,10 +160,10 @@ func (r *Read) CheckGrant(grant *security.Grant) {
 	}
 }
 
-// GetRetainedBytes estimates the memory that the read holds.
+// GetRetainedBytes estimates the memory that the read holds, or will once it is complete.
 func (r *Read) GetRetainedBytes() int {
 	// Decoded names and values take about as much again as their encoding.
-	return overheadBytes + 2*len(r.encoded) + r.getPayloadSize() + r.documents.own.getByteCount()
+	return overheadBytes + 2*len(r.encoded) + r.getPayloadSize() + r.featureNameBytes + r.documents.own.getByteCount()
 }
 
 // Release recycles the read.
@@ -183,6 +183,7 @@ func (r *Read) DiscardResults() {
 	r.walker.DiscardPage(maxPooledBufferBytes)
 	r.entities = slices.Delete(r.entities, 0, len(r.entities))
 	r.unmergedFeatureBytes = 0
+	r.featureNameBytes = 0
 	r.pageParts = nil
 	r.filterWalker = nil
 	r.documents.reset()

@@ -12,6 +12,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/arena"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/token"
 	"github.com/bilmora/genpin/internal/wire"
@@ -27,9 +28,6 @@ const (
 
 // prefetchedBodyBytes is the part of a body after which the hardware prefetcher keeps up.
 const prefetchedBodyBytes = 384
-
-// namedSizeFactor is the growth of a float32 column with a name of about 16 bytes.
-const namedSizeFactor = 8
 
 // ResponseFormat converts the response of a read with IsJSON.
 var ResponseFormat = wire.NewJSONFormat((&genpinv1.GetContextResponse{}).ProtoReflect().Descriptor(), "genpin.v1.FeatureGroup.values")
@@ -55,7 +53,7 @@ func (r *Read) needsFeatureRewrite() bool {
 	return r.Err == nil && len(r.features) > 0 && (!r.featureQuery.Packed || r.hasDroppedValues)
 }
 
-// Complete rewrites the features, and ranks the own documents, of a read to which the schema has been applied. It may set
+// Complete rewrites the features, and adds the best own documents, of a read to which the schema has been applied. It may set
 // Err, and returns about the size of the response.
 func (r *Read) Complete() (size int) {
 	if r.needsFeatureRewrite() {
@@ -65,6 +63,7 @@ func (r *Read) Complete() (size int) {
 		r.Err = cmp.Or(r.rankOwnDocuments(), r.checkResponseSize())
 	}
 	if r.Err != nil {
+		r.DiscardResults()
 		return responseOverheadBytes
 	}
 	return r.getPayloadSize()
@@ -84,9 +83,10 @@ func (r *Read) rewriteFeatures() *apierror.Error {
 	default:
 		rewriter.appendValues = row.AppendNamed
 	}
-	if err := rewriter.encodeGroups(r.schema, r.features); err != nil {
+	if err := rewriter.encodeGroups(r.schema, r.features, len(r.features)+r.featureNameBytes); err != nil {
 		return apierror.New(apierror.Internal, "a stored feature row does not match the schema: %v", err)
 	}
+	r.featureNameBytes = 0
 	r.features, rewriter.encoded = rewriter.encoded, wire.Recycle(r.features, maxPooledBufferBytes)
 	return nil
 }
@@ -102,10 +102,12 @@ type featureRewriter struct {
 
 var rewriterPool = sync.Pool{New: func() any { return &featureRewriter{} }}
 
-// encodeGroups sets w.encoded to the FeatureGroup fields for the stored rows in features.
-func (w *featureRewriter) encodeGroups(index *schema.Index, features []byte) error {
-	destination := slices.Grow(w.encoded[:0], namedSizeFactor*len(features))
-	for groups := (wire.Reader{Rest: features}); groups.Next(); {
+// encodeGroups sets w.encoded to the FeatureGroup fields for the stored rows in features. It stops once those exceed
+// the limit of a response.
+func (w *featureRewriter) encodeGroups(index *schema.Index, features []byte, expectedBytes int) error {
+	// The last row may pass the limit by its names.
+	destination := slices.Grow(w.encoded[:0], min(expectedBytes+expectedBytes/8, limits.MaxResponseBytes+4*limits.MaxSchemaBytes))
+	for groups := (wire.Reader{Rest: features}); len(destination) <= limits.MaxResponseBytes && groups.Next(); {
 		stored := decodeStoredGroup(groups.Bytes)
 		group, isActive := index.FindSlot(stored.name)
 		if group == nil {
