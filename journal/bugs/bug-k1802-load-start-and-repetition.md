@@ -58,8 +58,9 @@ The command gets the same answers to all its calls in both cases, and in the sec
 | The files' modification times | A copy changes them, and they are of another clock than the generations |
 | A file beside the input | The input may be read-only or on S3, and the repetition may run on another machine |
 | A stream named after the load, with the marker | Its name has only the files' names and sizes. It outlives an abandoned load by days, and a later export of the same size would lose to writes that preceded it. It needs a renewal and an expiry |
-| A queue of waiting backfills in the sequencer | It would work, for an hour like an open backfill. It is new replicated state with a limit, an owner, an expiry, a line in status and a way to cancel |
+| A queue of waiting backfills in the sequencer | It knows a load only by its files' names and sizes. A second load of other files, as in K1813, would inherit the first one's marker, and silently lose its rows to writes that preceded it. That needs no fault |
+| That queue, with the digest of the rows | It is right from the end of the check on. A command that is killed before it has read its files has left nothing by which to recognize them, so it only shortens the window, for new replicated state with a limit, an owner and an expiry |
 
-None was tried. The manual now says when a repetition continues a load, and that `genpin status` shows it. A load that is interrupted during its check cancels its backfills, so its repetition is new too.
+None was built, and none closes the window. The manual now says when a repetition continues a load, and that `genpin status` shows it. A load that is interrupted during its check cancels its backfills, so its repetition is new too.
 
 **Test.** `test/knownissues/run K1803`.
