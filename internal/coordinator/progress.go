@@ -14,6 +14,9 @@ import (
 // See isObsolete for the exception.
 const disconnectedReplicaRetention = 10 * time.Minute
 
+// maxLogHoldTime is how long the outbox keeps its logs for a replica that is not in sync, which afterwards reads the archive.
+const maxLogHoldTime = time.Minute
+
 // replica is what one leader knows about one shard from one progress call.
 type replica struct {
 	identity    *genpinv1.ReplicaIdentity
@@ -28,6 +31,9 @@ type replica struct {
 	// isInSync compares the replica with its newest sibling at any site, under its site's syncLimits.
 	isInSync bool
 	syncLag  lagTracker
+	// holdsLog is set for maxLogHoldTime from logHoldTime, when the replica last connected, began a restore or was in sync.
+	holdsLog    bool
+	logHoldTime time.Duration
 	// isAwaited compares an in-sync replica with the median one at its site, under publicationLimits. Publication waits only
 	// for awaited replicas, and gateways prefer them.
 	isAwaited      bool
@@ -106,6 +112,7 @@ func (p *progress) findShard(store genpinv1.Store, index uint32) *shard {
 func (p *progress) connectReplica(identity *genpinv1.ReplicaIdentity, now time.Duration) *replica {
 	s := p.findShard(identity.Store, identity.Shard)
 	connected := &replica{identity: identity, shard: s, report: &genpinv1.ReplicaReport{}, reportTime: now, isConnected: true}
+	connected.holdsLog, connected.logHoldTime = true, now
 	connected.site = p.findOrAddSite(identity.Site)
 	index, exists := slices.BinarySearchFunc(s.replicas, identity.Node, func(r *replica, name string) int { return cmp.Compare(r.identity.Node, name) })
 	if exists {
@@ -131,6 +138,9 @@ func (p *progress) removeReplica(r *replica, now time.Duration) {
 }
 
 func (p *progress) recordReport(r *replica, report *genpinv1.ReplicaReport, now time.Duration) {
+	if report.RestoreGeneration > r.report.RestoreGeneration {
+		r.logHoldTime = now
+	}
 	r.report = report
 	r.reportTime = now
 	r.load.observeCount(report.QueryCount+report.AppliedMutationCount, now)
@@ -185,6 +195,10 @@ func (p *progress) updateShard(s *shard, now time.Duration) {
 	hasAwaitedSite := false
 	for _, r := range s.replicas {
 		r.isInSync = r.syncLag.observeProgress(r.isReadable, r.report.DurableGeneration, newest, now, r.site.getSyncLimits())
+		if r.isInSync {
+			r.logHoldTime = now
+		}
+		r.holdsLog = now-r.logHoldTime < maxLogHoldTime
 		hasAwaitedSite = hasAwaitedSite || r.isInSync && r.site.isAwaited(now)
 	}
 	s.slowest = nil
@@ -240,26 +254,34 @@ func (p *progress) findSlowestShard() *shard {
 	return slices.MinFunc(p.shards, func(a, b *shard) int { return cmp.Compare(a.getDurableGeneration(), b.getDurableGeneration()) })
 }
 
-// computeDeliveredGeneration returns the newest generation that no shard, restore or connected replica still
-// needs from the outbox. A replica that is disconnected or has a full disk does not count, unless publication awaits it.
-func (p *progress) computeDeliveredGeneration() uint64 {
-	delivered := p.findSlowestShard().getDurableGeneration()
+// findConsumedGeneration returns the newest generation that no shard needs from the outbox, nor any connected replica or
+// restore for which isCounted holds. A replica with a full disk does not count, unless publication awaits it.
+func (p *progress) findConsumedGeneration(isCounted func(*replica) bool) uint64 {
+	generation := p.findSlowestShard().getDurableGeneration()
 	for _, s := range p.shards {
 		for _, r := range s.replicas {
+			if !isCounted(r) {
+				continue
+			}
 			if r.isConnected && r.report.RestoreGeneration != 0 {
-				delivered = min(delivered, r.report.RestoreGeneration)
+				generation = min(generation, r.report.RestoreGeneration)
 			}
 			if r.canWriteBackups() {
-				delivered = min(delivered, r.report.DurableGeneration)
+				generation = min(generation, r.report.DurableGeneration)
 			}
 		}
 	}
-	return delivered
+	return generation
 }
 
-// computeTrimGeneration returns the newest delivered generation that no backup needs.
+// computeDeliveredGeneration returns the generation through which the outbox's logs may lose what the archive has.
+func (p *progress) computeDeliveredGeneration() uint64 {
+	return p.findConsumedGeneration(func(r *replica) bool { return r.holdsLog })
+}
+
+// computeTrimGeneration returns the newest generation that no replica or backup needs from the archive.
 func (p *progress) computeTrimGeneration() uint64 {
-	trim := p.computeDeliveredGeneration()
+	trim := p.findConsumedGeneration(func(*replica) bool { return true })
 	for _, s := range p.shards {
 		var backup uint64
 		for _, r := range s.replicas {

@@ -43,3 +43,31 @@ func TestHistoryUsageIsThatOfTheReplicaNearestToItsBudget(t *testing.T) {
 	small.report.HistoryBytes, small.report.HistoryBudgetBytes = 10, 100
 	require.Equal(t, []*genpinv1.HistoryUsage{{Store: graphStore, HistoryBytes: 10, BudgetBytes: 100}}, h.listHistoryUsages())
 }
+
+// K1193
+func TestReplicaThatStaysBehindHoldsOnlyTheArchive(t *testing.T) {
+	h := newHarness()
+	a, slow, b := h.connect("a", 0), h.connect("slow", 0), h.connect("b", 1)
+	runUntil := func(generation uint64, duration time.Duration) {
+		for end := h.now + duration; h.now < end; {
+			h.now += time.Second
+			h.report(generation, a, b)
+			h.recordReport(slow, slow.report, h.now)
+		}
+		a.report.BackupGeneration, b.report.BackupGeneration = generation, generation
+	}
+	h.report(10, a, slow, b)
+	runUntil(100, maxLogHoldTime/2)
+	require.False(t, slow.isInSync)
+	require.EqualValues(t, 10, h.computeDeliveredGeneration())
+	runUntil(200, maxLogHoldTime)
+	require.EqualValues(t, 200, h.computeDeliveredGeneration())
+	require.EqualValues(t, 10, h.computeTrimGeneration())
+
+	h.recordReport(slow, &genpinv1.ReplicaReport{RestoreGeneration: 200}, h.now)
+	runUntil(300, maxLogHoldTime/2)
+	require.EqualValues(t, 200, h.computeDeliveredGeneration())
+	runUntil(400, maxLogHoldTime)
+	require.EqualValues(t, 400, h.computeDeliveredGeneration())
+	require.EqualValues(t, 200, h.computeTrimGeneration())
+}

@@ -2,7 +2,9 @@ package store
 
 import (
 	"fmt"
+	"math"
 
+	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/procfs"
 )
@@ -21,20 +23,28 @@ func (s *builtinStorage) CheckSplitSpace(byteCount uint64) error {
 	if needsMemory := s.pool == nil || s.index != nil; !needsMemory {
 		return nil
 	}
-	if freeBytes, isKnown := readAvailableMemory(); isKnown && freeBytes < requiredBytes {
+	if freeBytes := readAvailableMemory(memlimit.FromCgroup); freeBytes < requiredBytes {
 		return fmt.Errorf(message, humanize.IBytes(requiredBytes), "memory", humanize.IBytes(freeBytes))
 	}
 	return nil
 }
 
-func readAvailableMemory() (byteCount uint64, isKnown bool) {
+// readAvailableMemory returns what both the machine and the container's limit leave, or math.MaxUint64 without /proc.
+// Of the container's usage it counts only this process, because the rest is mostly page cache.
+func readAvailableMemory(readLimit memlimit.Provider) (byteCount uint64) {
+	byteCount = math.MaxUint64
 	files, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0, false
+		return byteCount
 	}
-	memory, err := files.Meminfo()
-	if err != nil || memory.MemAvailableBytes == nil {
-		return 0, false
+	if memory, err := files.Meminfo(); err == nil && memory.MemAvailableBytes != nil {
+		byteCount = *memory.MemAvailableBytes
 	}
-	return *memory.MemAvailableBytes, true
+	limitBytes, limitErr := readLimit()
+	process, err := files.Self()
+	if limitErr != nil || err != nil {
+		return byteCount
+	}
+	status, _ := process.NewStatus() // After an error only the limit counts.
+	return min(byteCount, limitBytes-min(status.VmRSS, limitBytes))
 }
