@@ -59,3 +59,29 @@ func TestCallsReconnectAfterTheirConnectionGoesSilent(t *testing.T) {
 	_, err = c.GetSchema(ctx)
 	require.NoError(t, err)
 }
+
+// K1832. A proxy answers health checks from another gateway than the one that has the stream.
+func TestReadsLeaveASilentStreamOfAHealthyConnection(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	var hasSilentStream atomic.Bool
+	server := grpc.NewServer(grpc.StreamInterceptor(func(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+		if info.FullMethod == genpinv1.ReadService_StreamContexts_FullMethodName && !hasSilentStream.Swap(true) {
+			<-stream.Context().Done()
+			return nil
+		}
+		return handler(service, stream)
+	}))
+	genpinv1.RegisterReadServiceServer(server, &fakeCluster{})
+	go func() { _ = server.Serve(listener) }()
+	defer server.Stop()
+	c, err := New(Options{Gateways: []string{listener.Addr().String()}})
+	require.NoError(t, err)
+	defer c.Close()
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	_, err = c.GetContext(ctx, &genpinv1.GetContextRequest{})
+	require.NoError(t, err)
+	require.True(t, hasSilentStream.Load())
+}

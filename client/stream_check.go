@@ -10,22 +10,21 @@ import (
 	"github.com/bilmora/genpin/internal/wait"
 )
 
-// checkStream tells a lost connection from a busy gateway by a ping on a new connection. A gateway reads its connections in
+// checkStream tells a lost connection from a busy gateway by a ping on a new stream. A gateway reads its connections in
 // turn, so however busy it is, it answers the stream's own ping first. See journal/gateway-overload.md.
 func (m *readMultiplexer) checkStream(gateway int) {
 	stream := m.streams[gateway]
 	stream.endCheck()
-	switch stream.call.(type) {
-	case nil:
-		// The stream's connection is new itself, and opening it has a timeout.
-	case *direct.ClientStream:
-		ctx, cancel := context.WithCancel(context.Background())
-		stream.cancelCheck = cancel
-		go m.runCheck(ctx, gateway, stream)
-	default:
-		// A new stream would share the gRPC connection, which the endpoint replaces if it is lost.
+	if stream.call == nil {
+		return // The stream's connection is new itself, and opening it has a timeout.
+	}
+	if _, isDirect := stream.call.(*direct.ClientStream); !isDirect {
+		// A new stream shares the gRPC connection, which the endpoint replaces if it is lost. But a proxy may give it another gateway.
 		m.gateways[gateway].avoid()
 	}
+	ctx, cancel := context.WithCancel(context.Background())
+	stream.cancelCheck = cancel
+	go m.runCheck(ctx, gateway, stream)
 }
 
 func (s *readStream) endCheck() {
@@ -35,7 +34,7 @@ func (s *readStream) endCheck() {
 	}
 }
 
-// runCheck ends stream if a new connection answers or fails before ctx ends.
+// runCheck ends stream if a new one answers or fails before ctx ends.
 func (m *readMultiplexer) runCheck(ctx context.Context, gateway int, stream *readStream) {
 	startTime := time.Now()
 	if call, err := stream.openCall(ctx); err == nil {

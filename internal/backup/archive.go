@@ -198,8 +198,10 @@ func (r *SegmentRepository) RemoveSegments(ctx context.Context, generation uint6
 	if err != nil {
 		return err
 	}
-	// Without the permission to list uploads the parts stay, and each backup logs that.
-	_ = r.abortSupersededUploads(ctx, r.prefix+Segment{After: generation}.String())
+	// The segments stay after a failure, so that the caller repeats it.
+	if err := r.abortSupersededUploads(ctx, r.prefix+Segment{After: generation}.String()); err != nil && !isUploadCallRefused(err) {
+		return err
+	}
 	for _, key := range slices.Backward(keys) {
 		if segment, _ := r.parseKey(key); segment.Through == 0 || segment.Through >= generation || maxCount == 0 {
 			continue

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"path"
 	"slices"
 	"strings"
 
@@ -41,14 +40,9 @@ func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneratio
 	reached = math.MaxUint64
 	for splitCount := range r.shard.SplitCount + 1 {
 		owner := r.getRelative(cluster.GetShardID(r.shard).GetAncestor(splitCount))
-		keys, err := owner.listKeys(ctx)
+		keys, err := owner.listKeysWithUploads(ctx)
 		if err != nil {
 			return 0, 0, err
-		}
-		// Without the permission to list uploads the parts stay, and each backup logs that.
-		uploads, _ := owner.listUploads(ctx, owner.getParentPrefix())
-		for _, upload := range uploads {
-			keys = append(keys, owner.prefix+path.Base(upload.key))
 		}
 		for _, key := range keys {
 			generation, isValid := owner.parseGeneration(key)
@@ -66,7 +60,7 @@ func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneratio
 
 // HasGenerationBefore reports whether a segment, or what a writer has left of one, has a generation below generation.
 func (r *SegmentRepository) HasGenerationBefore(ctx context.Context, generation uint64) (bool, error) {
-	keys, err := r.listKeys(ctx)
+	keys, err := r.listKeysWithUploads(ctx)
 	return slices.ContainsFunc(keys, func(key string) bool {
 		segment, _ := r.parseKey(key)
 		return segment.Through != 0 && segment.After+1 < generation

@@ -75,6 +75,25 @@ func (l *location) listUploads(ctx context.Context, prefix string) (uploads []mu
 	return uploads, nil
 }
 
+// listKeysWithUploads is listKeys plus, in no order, a key of l for each multipart upload of l or its other histories.
+func (l *location) listKeysWithUploads(ctx context.Context) ([]string, error) {
+	// An upload that completes between the two listings is in the first.
+	uploads, err := l.listUploads(ctx, l.getParentPrefix())
+	if err != nil && !isUploadCallRefused(err) {
+		return nil, err
+	}
+	keys, err := l.listKeys(ctx)
+	for _, upload := range uploads {
+		keys = append(keys, l.prefix+path.Base(upload.key))
+	}
+	return keys, err
+}
+
+// isUploadCallRefused reports whether the bucket never lets this node list or abort uploads, which each backup logs.
+func isUploadCallRefused(err error) bool {
+	return IsPermanent(err) || getS3ErrorCode(err) == "NotImplemented"
+}
+
 // abortUploads aborts the results of listUploads for whose keys isAbandoned holds.
 func (l *location) abortUploads(ctx context.Context, prefix string, isAbandoned func(key string) bool) error {
 	uploads, err := l.listUploads(ctx, prefix)

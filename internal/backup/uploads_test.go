@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"sync/atomic"
 	"testing"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -81,5 +83,39 @@ func TestUploadsOfAnInterruptedRestoreAndOfAnAncestorDelayErasureUntilAborted(t 
 		_, reached, err = r.FindUnerasedGeneration(t.Context(), 2)
 		require.NoError(t, err)
 		require.EqualValues(t, 2, reached, key)
+	}
+}
+
+// K1841
+func TestFailedCallsForUploadsDelayErasure(t *testing.T) {
+	var failingParameter atomic.Value
+	failingParameter.Store("")
+	history := openMarkedHistory(t, backuptest.StartInterceptedS3(t, func(writer http.ResponseWriter, request *http.Request, bucket http.Handler) {
+		if request.URL.Query().Has(failingParameter.Load().(string)) {
+			http.Error(writer, "<Error><Code>OperationAborted</Code></Error>", http.StatusConflict)
+			return
+		}
+		bucket.ServeHTTP(writer, request)
+	}), 1)
+	ctx, archive := t.Context(), history.GetArchive(0)
+	var client *s3.Client
+	require.True(t, archive.bucket.As(&client))
+	key := archive.prefix + Segment{After: 1, Through: 3}.String()
+	_, err := client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &archive.bucketName, Key: &key})
+	require.NoError(t, err)
+
+	failingParameter.Store("uploads")
+	_, _, err = history.GetBackups(testShard).FindUnerasedGeneration(ctx, 5)
+	require.ErrorContains(t, err, "OperationAborted")
+	_, err = archive.HasGenerationBefore(ctx, 5)
+	require.ErrorContains(t, err, "OperationAborted")
+
+	for _, parameter := range []string{"uploadId", ""} {
+		failingParameter.Store(parameter)
+		err = archive.RemoveSegments(ctx, 5, 10)
+		require.Equal(t, parameter != "", err != nil, err)
+		hasGeneration, err := archive.HasGenerationBefore(ctx, 5)
+		require.NoError(t, err)
+		require.Equal(t, parameter != "", hasGeneration)
 	}
 }
