@@ -84,3 +84,33 @@ After that a read needs 1.75 blocks and falling, so the peak needs over 60,000 a
 ## `erase_entity`
 
 The event's generation cannot be published before each graph shard has been scanned, and no later one before that. [Moving the scan before the log](erasure.md) was rejected earlier. K1039 stays open.
+
+## Results
+
+Three alternating runs against `d64f3d93`, all of them given, and none with a violation. The machines' hosts withheld the cores in brackets, if that was at least one.
+
+| Row | `d64f3d93` | Now | Verdict |
+|---|---|---|---|
+| `local-real` at 30,000/s: errors, with the warm-up's; p99 ms | 17,860; 406. 20,227; failed. 41,358; 762 | 0; 19. 0; 483. 0; 688 | No error and the recall (0.98) are met. The p99 is **missed** |
+| At 45,000/s: answered; p99 ms | 32,273; 33,240; 33,398 | All; 28. All; 78. All; 14 | Met |
+| `assistant`: answered; p99 ms | 20,309; 22,145; 23,842 | All; 16. All; 24. All; 70 [2.6] | No error is met. The p99 is **missed** |
+| Cold `local-disk`: refused | 184,726; 209,782; 136,386 | 100,518; 150,824; 126,775 | **Missed**, [by the disk](#a-cold-disk) |
+| `site-loss`: refused | 271,736 [6.7]; 0; 0 | 7,405; 0; no result | **Not shown.** The first had a generator 9.5 ms late, and the third timed out while cores were withheld |
+| A document move: errors; worst second's p99 ms | 0; 8.7, 4.8, 4.2 | 0; 4.1, 30.7, 4.8 | Met, and the old code met it too |
+| Export: worst second's p99 ms | 95, 110, 96 | 10, 13, 14 | **Missed** against the median second's 2.2. The worst second without an export has 13 to 19 |
+| Split: the same | 95, 100, 90 | 34, 12, 24 | **Missed** against 2.4 |
+| `local`: p99 ms; cores | 2.4, 3.6, 2.3; 8.3, 7.8, 7.9 | 2.6, 1.8, 1.9; 7.8, 7.8, 8.1 | No slower |
+
+The first three rows are of `1c5c4a87` on 32 cores of an EPYC with a million customers, and the next two of `88d821df` there. The others ran on 20 CPUs of the Xeon, `local` with 500,000 customers.
+A tester (a model) compared 7,500 exact searches with those of `d64f3d93`, and found them equal. [The rebuild and the restore](repair-speed.md) have their own entry.
+
+An earlier series, of `0857d477`, met a disturbed host:
+
+| | `d64f3d93` | `0857d477` |
+|---|---|---|
+| `local-real` at 30,000/s, answered | 25,524 [8.6]; 19,598 [3.6]; all, at a p99 of 664 ms | 25,500 [8.0]; 29,386 [6.6]; all, at 7.2 ms |
+| At 45,000/s | 30,406 [4.1]; 19,451 [5.1]; 33,038 | 36,055 [3.7]; 43,191 [2.8]; all, at 315 ms with a late generator |
+| `assistant` | 18,713 [2.1]; 23,450; 19,332 | 20,912 [4.3]; all, at 24 ms; all, at 16 ms |
+
+**What stands in the way.** `assistant` keeps two thirds of the machine busy with 5 threads runnable beside 10 idle CPUs, and its slowest reads are late in [every phase](where-the-time-goes-one-machine.md#after-the-changes-for-the-peak).
+Another AVX2 kernel for the sketches could gain at most 55 of its 334 µs, and was not written.

@@ -110,3 +110,35 @@ Two runs without the changes had disturbed seconds, which the changes are unlike
 - **`local` misses 6 cores and 4 ms.** The document hosts take 3.2 to 3.8 cores, and the kernel 2.7. A feature lookup of microseconds returns after 0.5 ms, which is batching and wake-ups. Smaller batches cost cores, as [measured before](gateway-loops.md).
 - **150,000 reads/s** at the 190 µs a read of 105,000 need 28 hardware threads, and the generator 8 more.
 - The comparison with PostgreSQL was not repeated, nor was a run long enough for a full merge of the index.
+
+## After the changes for the peak
+
+`77d5d026` with the same sampling, on an idle Emerald Rapids with 32 virtual CPUs and a million customers. One run each, without an error. [The changes](limits-at-the-peak.md) have their own entry.
+
+| | `local-real` | The same at 45,000/s | `assistant` |
+|---|---|---|---|
+| p50; p99 at the client, ms | 1.5; 3.6 | 1.9; 6.5 | 3.6; 14.1, and 8 in the median second |
+| p50; p90; p99 in the gateway, ms | 0.95; 1.64; 2.83 | | 2.75; 4.59; 11.4 |
+| Server cores | 14.5, or 2.2 times the limit above | 18.3 | 19.9 |
+
+| Mean ms from the arrival | `local-real`: typical | Slowest 1% | `assistant`: typical | Slowest 1% |
+|---|--:|--:|--:|--:|
+| Its last attempt starts | | 0.18 | | 1.87 |
+| The features have arrived | | 0.64 | | 6.94 |
+| The walk has ended | 0.39 | 1.16 | 1.09 | 8.05 |
+| The documents have arrived | | 3.36 | | 19.8 |
+| The read ends | 0.95 | 3.58 | 2.75 | 19.8 |
+| Share whose search follows the walk | 3% | 58% | All | All |
+
+The empty cells were spoiled by a fault of the sampling script. `local-real`'s slowest reads have more work in sequence. `assistant`'s met a slow moment of the whole machine, since even their features took 7 ms.
+
+| Cores | `local-real`: user | Kernel | Runnable | `assistant`: user | Kernel | Runnable |
+|---|--:|--:|--:|--:|--:|--:|
+| Document hosts | 7.2 | 0.6 | 0.2 | 10.0 | 0.5 | 1.3 |
+| Gateways | 2.1 | 1.2 | 0.1 | 4.2 | 1.3 | 1.6 |
+| Graph hosts | 0.8 | 0.2 | 0.1 | 1.1 | 0.3 | 0.6 |
+| Feature hosts | 0.6 | 0.2 | 0.1 | 0.6 | 0.3 | 0.5 |
+| Outbox | 0.7 | 0.3 | 0.1 | 0.7 | 0.3 | 0.5 |
+| Coordinators | 0.4 | 0.3 | 0.1 | 0.4 | 0.2 | 0.5 |
+| Generator and checker | 3.0 | 0.3 | 0.1 | 2.8 | 0.3 | 0.7 |
+| Idle; waiting for the disk; stolen | 15.6 | 0.4 | 0 | 10.0 | 0.3 | 0 |
