@@ -4,6 +4,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 
 	"github.com/bilmora/genpin/internal/compression"
@@ -28,7 +29,7 @@ func (s *stream) writeCompressedFrame(data []byte) error {
 	if err != nil {
 		return err
 	}
-	return s.writeUncopiedFrame(kindCompressedMessage, compressed)
+	return s.writeUncopiedFrame(kindCompressedMessage, mem.BufferSlice{mem.SliceBuffer(compressed)})
 }
 
 // consumeCompressedFrame passes the message in a compressed frame to consume. maxBytes limits its decompressed size.

@@ -92,13 +92,13 @@ func putFrameHeader(header []byte, kind byte, size int) {
 }
 
 func (s *stream) writeFrame(kind byte, data mem.BufferSlice) error {
-	if len(data) == 1 && data.Len() >= uncopiedMessageBytes {
-		defer data.Free()
+	if data.Len() >= uncopiedMessageBytes {
 		isRemote := s.socket.shared.Load() == nil
-		if s.isCompressed && isRemote && kind == kindMessage && data.Len() >= minCompressedBytes {
+		if s.isCompressed && isRemote && kind == kindMessage && len(data) == 1 && data.Len() >= minCompressedBytes {
+			defer data.Free()
 			return s.writeCompressedFrame(data[0].ReadOnlyData())
 		}
-		return s.writeUncopiedFrame(kind, data[0].ReadOnlyData())
+		return s.writeUncopiedFrame(kind, data)
 	}
 	frame := s.encodeFrame(kind, data)
 	defer BufferPool.Put(frame)
@@ -108,15 +108,19 @@ func (s *stream) writeFrame(kind byte, data mem.BufferSlice) error {
 	return err
 }
 
-func (s *stream) writeUncopiedFrame(kind byte, data []byte) error {
+// writeUncopiedFrame frees each buffer of data as soon as it is written.
+func (s *stream) writeUncopiedFrame(kind byte, data mem.BufferSlice) error {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
-	putFrameHeader(s.header[:], kind, len(data))
+	putFrameHeader(s.header[:], kind, data.Len())
 	s.socket.hasMoreToWrite.Store(true)
 	_, err := s.conn.Write(s.header[:])
 	s.socket.hasMoreToWrite.Store(false)
-	if err == nil {
-		_, err = s.conn.Write(data)
+	for _, buffer := range data {
+		if err == nil {
+			_, err = s.conn.Write(buffer.ReadOnlyData())
+		}
+		buffer.Free()
 	}
 	return err
 }

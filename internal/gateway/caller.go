@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/mem"
 
 	"github.com/bilmora/genpin/internal/direct"
+	"github.com/bilmora/genpin/internal/gateway/admission"
 	"github.com/bilmora/genpin/internal/gateway/loop"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/wait"
@@ -39,6 +40,8 @@ type caller struct {
 	isClosed   atomic.Bool
 	// inboxCount reads wait for a step of their loop. released is notified when it falls below maxInboxReads.
 	inboxCount atomic.Int64
+	// undecodedShare belongs to the largeWorkLock.
+	undecodedShare admission.Share
 
 	// The remaining fields belong to unsent. unsentBytes counts the results that have been delivered and not written,
 	// and released is notified when it falls.
@@ -93,21 +96,40 @@ func (c *caller) releaseRead(r *read.Read) {
 	r.Release()
 }
 
-// newMessage takes over a buffer of direct.BufferPool, and counts it as unsent until the transport has written it.
+// newMessage takes over a buffer of direct.BufferPool, and counts it as unsent until the transport has written it. A large
+// one has several parts, so that a client which is still receiving it does not count as stalled.
 func (c *caller) newMessage(buffer *[]byte) mem.BufferSlice {
 	c.unsent.acquireBytes(c, len(*buffer))
-	return mem.BufferSlice{mem.NewBuffer(buffer, &unsentMessage{BufferPool: direct.BufferPool, caller: c, size: len(*buffer)})}
+	message := &unsentMessage{BufferPool: direct.BufferPool, caller: c, buffer: buffer}
+	parts := make(mem.BufferSlice, max(len(*buffer)/resultBatchBytes, 1))
+	message.partCount.Store(int32(len(parts)))
+	if len(parts) == 1 {
+		parts[0] = mem.NewBuffer(buffer, message)
+		return parts
+	}
+	for index := range parts {
+		part := (*buffer)[index*len(*buffer)/len(parts) : (index+1)*len(*buffer)/len(parts)]
+		parts[index] = mem.NewBuffer(&part, message)
+	}
+	return parts
 }
 
 type unsentMessage struct {
 	mem.BufferPool
 	caller *caller
-	size   int
+	buffer *[]byte
+	// partCount parts have not been written.
+	partCount atomic.Int32
 }
 
-func (u *unsentMessage) Put(buffer *[]byte) {
-	u.caller.unsent.releaseBytes(u.caller, u.size)
-	u.BufferPool.Put(buffer)
+// Put takes a part that has been written.
+func (u *unsentMessage) Put(*[]byte) {
+	if u.partCount.Add(-1) > 0 {
+		u.caller.hasReleased.Store(true)
+		return
+	}
+	u.caller.unsent.releaseBytes(u.caller, len(*u.buffer))
+	u.BufferPool.Put(u.buffer)
 }
 
 // disconnect is the only way to free what gRPC has queued for a client.

@@ -58,12 +58,12 @@ func (b *httpBuffers) recycle() {
 }
 
 func (h *httpReadHandler) serveRead(writer http.ResponseWriter, request *http.Request, buffers *httpBuffers) error {
-	r, err := h.decodeRead(request, buffers)
+	c := h.service.callers.getCaller(request.RemoteAddr, nil)
+	r, err := h.decodeRead(c, request, buffers)
 	if err != nil {
 		return err
 	}
 	buffers.recycle()
-	c := h.service.callers.getCaller(request.RemoteAddr, nil)
 	size := h.service.executeRead(request.Context(), c, r)
 	if r.Err != nil {
 		defer c.releaseRead(r)
@@ -89,7 +89,7 @@ func (h *httpReadHandler) serveRead(writer http.ResponseWriter, request *http.Re
 	return nil
 }
 
-func (h *httpReadHandler) decodeRead(request *http.Request, buffers *httpBuffers) (*read.Read, error) {
+func (h *httpReadHandler) decodeRead(c *caller, request *http.Request, buffers *httpBuffers) (*read.Read, error) {
 	timeout, err := h.getTimeout(request)
 	if err != nil {
 		return nil, err
@@ -105,7 +105,7 @@ func (h *httpReadHandler) decodeRead(request *http.Request, buffers *httpBuffers
 	if err != nil {
 		return nil, err
 	}
-	r := h.service.decodeRequest(buffers.encoded, security.GetGrant(request.Context()), h.service.clock.getTime(), timeout)
+	r := h.service.decodeRequest(c, buffers.encoded, security.GetGrant(request.Context()), h.service.clock.getTime(), timeout)
 	r.IsJSON = true
 	r.Traceparent = request.Header.Get("Traceparent")
 	return r, nil

@@ -30,6 +30,8 @@ const (
 	maxResponseMargin = 100 * time.Millisecond
 	// gRPC does not return a smaller buffer to its pool.
 	minResponseBufferBytes = 2 << 10
+	// decodeWorkFactor is the work of a byte of a request, whose values are checked and sorted.
+	decodeWorkFactor = 8
 )
 
 type readService struct {
@@ -69,10 +71,10 @@ func (s *readService) describeService() *grpc.ServiceDesc {
 // serveUnaryRead is GetContext over gRPC. It skips the interceptor, which only concerns calls between nodes.
 func (s *readService) serveUnaryRead(_ any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 	var r *read.Read
-	if err := decode(wire.Consumer(func(request []byte) { r = s.decodeRead(ctx, request) })); err != nil {
+	c := s.getUnaryCaller(ctx)
+	if err := decode(wire.Consumer(func(request []byte) { r = s.decodeRead(ctx, c, request) })); err != nil {
 		return nil, err
 	}
-	c := s.getUnaryCaller(ctx)
 	size := s.executeRead(ctx, c, r)
 	if err := r.Err; err != nil {
 		c.releaseRead(r)
@@ -124,16 +126,38 @@ func (s *readService) getUnaryCaller(ctx context.Context) *caller {
 }
 
 // decodeRead returns the read of a unary call. It does not retain request.
-func (s *readService) decodeRead(ctx context.Context, request []byte) *read.Read {
-	r := s.decodeRequest(request, security.GetGrant(ctx), s.clock.getTime(), getReadTimeout(ctx))
+func (s *readService) decodeRead(ctx context.Context, c *caller, request []byte) *read.Read {
+	r := s.decodeRequest(c, request, security.GetGrant(ctx), s.clock.getTime(), getReadTimeout(ctx))
 	r.Traceparent = getTraceparent(ctx)
 	return r
 }
 
-// decodeRequest is read.Factory.Decode under the lock for large work, and the check of the caller's grant.
-func (s *readService) decodeRequest(request []byte, grant *security.Grant, now, timeout time.Duration) (r *read.Read) {
-	s.largeWork.runWork(len(request), func() { r = s.factory.Decode(request, now, timeout) })
+// decodeRequest is read.Factory.Decode, and the check of the caller's grant.
+func (s *readService) decodeRequest(c *caller, request []byte, grant *security.Grant, now, timeout time.Duration) (r *read.Read) {
+	if len(request)*decodeWorkFactor <= limits.MaxReadWorkBytes || len(request) > limits.MaxReadRequestBytes {
+		r = s.factory.Decode(request, now, timeout)
+	} else {
+		r = s.decodeLargeRequest(c, request, now, timeout)
+	}
 	r.CheckGrant(grant)
+	return r
+}
+
+// decodeLargeRequest waits for the lock for large work. Like the loop's queue, it refuses a request that has no room, or
+// has waited for half of its timeout.
+func (s *readService) decodeLargeRequest(c *caller, request []byte, now, timeout time.Duration) (r *read.Read) {
+	if s.largeWork.tryAdmitRequest(&c.undecodedShare, len(request)) {
+		s.largeWork.runWork(len(request)*decodeWorkFactor, func() {
+			if s.clock.getTime()-now <= read.LimitTimeout(timeout)/2 {
+				r = s.factory.Decode(request, now, timeout)
+			}
+		})
+		s.largeWork.releaseRequest(&c.undecodedShare, len(request))
+	}
+	if r == nil {
+		r = s.factory.NewEmpty(now, timeout)
+		r.Err = errTooManyLargeRequests
+	}
 	return r
 }
 
@@ -194,7 +218,10 @@ func getReadTimeout(ctx context.Context) time.Duration {
 	return max(remaining-min(remaining/10, maxResponseMargin), 1)
 }
 
-var errCompletionLate = apierror.New(apierror.Overloaded, "the read reached its deadline behind other large results; retry with backoff")
+var (
+	errTooManyLargeRequests = apierror.New(apierror.Overloaded, "the gateway has more large requests than it can decode; retry with backoff")
+	errCompletionLate       = apierror.New(apierror.Overloaded, "the read reached its deadline behind other large results; retry with backoff")
+)
 
 // errImpaired has no reason, like a broken connection, so that clients try another gateway.
 var errImpaired = &apierror.Error{Code: codes.Unavailable, Message: "the gateway has lost the coordinators or a store"}

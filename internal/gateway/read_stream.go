@@ -224,7 +224,7 @@ func (r *readStream) decodeDelayedRequest(body []byte, now, timeout, delay time.
 		dropped.Err = loop.ErrLate
 		return dropped
 	}
-	decoded := r.service.decodeRequest(body, r.grant, now, timeout-delay)
+	decoded := r.service.decodeRequest(r.caller, body, r.grant, now, timeout-delay)
 	decoded.IsLate = isLate
 	return decoded
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/limits"
 )
 
@@ -44,4 +45,24 @@ func TestCallerIsNotStalledWhileItsResultIsPrepared(t *testing.T) {
 		}
 		require.Equal(t, []*caller{stalled}, unsent.checkCallers())
 	})
+}
+
+// K1852
+func TestCallerThatReceivesALargeResultIsNotStalled(t *testing.T) {
+	unsent := newUnsentResults()
+	receiving := newCaller(unaryReceiver{}, nil, unsent)
+	stalled := newCaller(unaryReceiver{}, nil, unsent)
+	unsent.acquireBytes(receiving, limits.MaxGatewayUnsentBytes)
+	unsent.acquireBytes(stalled, limits.MaxGatewayUnsentBytes)
+	const messageBytes = 16*resultBatchBytes + 5
+	message := receiving.newMessage(direct.BufferPool.Get(messageBytes))
+	require.Equal(t, messageBytes, message.Len())
+	require.Len(t, message, 16)
+	for _, part := range message {
+		require.EqualValues(t, limits.MaxGatewayUnsentBytes+messageBytes, receiving.unsentBytes.Load())
+		part.Free()
+		require.NotContains(t, unsent.checkCallers(), receiving)
+	}
+	require.EqualValues(t, limits.MaxGatewayUnsentBytes, receiving.unsentBytes.Load())
+	require.Equal(t, []*caller{stalled}, unsent.checkCallers())
 }

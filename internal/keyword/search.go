@@ -115,6 +115,7 @@ func Search(query Query) []Hit {
 		if !s.chargeWork(len(labels) * keyWork) {
 			break
 		}
+		s.filters[index].labels = make([]dictionaryKey, 0, len(labels))
 		// A repeated label would cost another pass over its rows.
 		for _, label := range slices.Compact(slices.Sorted(slices.Values(labels))) {
 			s.filters[index].labels = append(s.filters[index].labels, newDictionaryKey(labelKind, label))

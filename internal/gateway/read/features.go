@@ -1,6 +1,8 @@
 package read
 
 import (
+	"slices"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
@@ -25,6 +27,9 @@ type featureEntity struct {
 	lastGroup []byte
 	// features is the entity's part of attempt.features until all entities are read. The first one writes there directly.
 	features []byte
+	// reservedBytes is the byte limit of the unanswered lookup, unless that is the first. requiredBytes is what the store has
+	// said that it needs, or 0.
+	reservedBytes, requiredBytes int
 }
 
 // startFeatures requests the rows of each entity. See listEntityIDs for when it may be called.
@@ -39,9 +44,14 @@ func (r *Read) startFeatures() *apierror.Error {
 		return apierror.NewLimitExceeded(entitiesField, len(r.entities), limits.MaxEntities, "entities")
 	}
 	for index := range r.entities {
-		r.requestFeatures(index, initialByteLimit)
+		r.requestFeatures(index, r.getInitialFeatureLimit())
 	}
 	return nil
+}
+
+// getInitialFeatureLimit keeps the first results of all entities together within the work limit.
+func (r *Read) getInitialFeatureLimit() int {
+	return min(initialByteLimit, r.workspace.MaxWorkBytes/len(r.entities))
 }
 
 // requestFeatures reads the selected groups of r.entities[index], or else all groups after its lastGroup.
@@ -59,16 +69,15 @@ func (r *Read) requestFeatures(index, byteLimit int) {
 }
 
 func (r *Read) addFeatures(index int, result *storewire.LookupResult) *apierror.Error {
-	if result.RequiredBytes > limits.MaxResponseBytes {
-		return errResponseTooLarge
-	}
+	entity := &r.entities[index]
+	entity.reservedBytes = 0
+	entity.requiredBytes = min(result.RequiredBytes, limits.MaxResponseBytes)
 	if result.RequiredBytes > 0 {
 		return r.continueFeatures(index, result.RequiredBytes)
 	}
 	if err := r.chargeFeatureRewrite(result.Rows); err != nil {
 		return err
 	}
-	entity := &r.entities[index]
 	if index == 0 {
 		r.features = r.appendRows(r.features, entity.id, result)
 	} else {
@@ -91,7 +100,7 @@ func (r *Read) addFeatures(index int, result *storewire.LookupResult) *apierror.
 	if index == 0 {
 		receivedBytes = len(r.features)
 	}
-	return r.continueFeatures(index, max(receivedBytes, initialByteLimit))
+	return r.continueFeatures(index, max(receivedBytes, r.getInitialFeatureLimit()))
 }
 
 // chargeFeatureRewrite counts what Complete will spend on rows. Until their schema is cached, it assumes the longest names.
@@ -144,6 +153,7 @@ func (r *Read) mergeFeatures() {
 	if r.pendingCounts[featurePart] > 0 {
 		return
 	}
+	r.features = slices.Grow(r.features, r.unmergedFeatureBytes)
 	for index := range r.entities {
 		r.features = append(r.features, r.entities[index].features...)
 		r.entities[index].features = nil
@@ -151,8 +161,18 @@ func (r *Read) mergeFeatures() {
 	r.unmergedFeatureBytes = 0
 }
 
+// continueFeatures requests byteLimit bytes if the read can afford them beside those that it has requested for other entities.
 func (r *Read) continueFeatures(index, byteLimit int) *apierror.Error {
-	if err := r.checkWork(byteLimit); err != nil {
+	r.entities[index].reservedBytes = byteLimit
+	reservedBytes, requiredBytes := 0, 0
+	for _, entity := range r.entities {
+		reservedBytes += entity.reservedBytes
+		requiredBytes += entity.requiredBytes
+	}
+	if r.getPayloadSize()+requiredBytes > limits.MaxResponseBytes {
+		return errResponseTooLarge
+	}
+	if err := r.checkWork(reservedBytes); err != nil {
 		return err
 	}
 	r.requestFeatures(index, byteLimit)

@@ -22,10 +22,11 @@ const (
 	scanCount
 )
 
-// One lookup of a scan returns at most maxOwnScanRows, and at most maxOwnScanBytes unless one row has more.
+// One lookup of a scan returns at most maxOwnScanRows, and at most maxOwnScanBytes unless one row has more. Ranking them
+// takes some milliseconds.
 const (
 	maxOwnScanRows  = 1024
-	maxOwnScanBytes = 1 << 20
+	maxOwnScanBytes = 512 << 10
 )
 
 // ownDocuments is the state of the search of one owner's documents.

@@ -31,11 +31,14 @@ type fakeStores struct {
 	// declinesSearches applies to the declinable ones.
 	declinesSearches bool
 	isTimeSliceOver  bool
+	// Unless isInOrder is set, the results arrive in a random order.
+	isInOrder bool
 
 	pending     []fakeResult
 	isSuspended bool
 	// The statistics of the last attempt. acceptedBytes is the size of the results that it took without an error.
-	acceptedBytes, maxRetainedBytes, suspensionCount int
+	// sentBytes is that of all results of its lookups.
+	acceptedBytes, sentBytes, maxRetainedBytes, suspensionCount int
 }
 
 type fakeResult struct {
@@ -81,6 +84,7 @@ func (f *fakeStores) AddLookup(query Query, store genpinv1.Store, lookup *storew
 	}
 	encoded, err := result.MarshalVT()
 	require.NoError(f.t, err)
+	f.sentBytes += len(encoded)
 	f.pending = append(f.pending, fakeResult{query, encoded})
 }
 
@@ -111,14 +115,14 @@ func (f *fakeStores) TrySuspend(int) bool {
 	return true
 }
 
-// runAttempt returns the read as a loop would deliver it. The results arrive in a random order.
+// runAttempt returns the read as a loop would deliver it.
 func (f *fakeStores) runAttempt(request *genpinv1.GetContextRequest, maxWorkBytes int) *Read {
 	encoded, err := request.MarshalVT()
 	require.NoError(f.t, err)
 	r := NewFactory(&cluster.Config{ClusterID: "test"}, fixedSchema{f.index}).Decode(encoded, 0, 0)
 	require.Nil(f.t, r.Err)
 	f.pending = nil
-	f.acceptedBytes, f.maxRetainedBytes, f.suspensionCount = 0, 0, 0
+	f.acceptedBytes, f.sentBytes, f.maxRetainedBytes, f.suspensionCount = 0, 0, 0, 0
 	random := rand.New(rand.NewPCG(uint64(len(encoded)), 1))
 	r.Err = r.Start(1, f, &Workspace{Cache: cache.New(1 << 20), MaxWorkBytes: maxWorkBytes})
 	for r.Err == nil && !r.IsComplete() {
@@ -128,7 +132,10 @@ func (f *fakeStores) runAttempt(request *genpinv1.GetContextRequest, maxWorkByte
 			r.Err = r.Resume()
 			continue
 		}
-		index := random.IntN(len(f.pending))
+		index := 0
+		if !f.isInOrder {
+			index = random.IntN(len(f.pending))
+		}
 		result := f.pending[index]
 		f.pending = slices.Delete(f.pending, index, index+1)
 		if r.Err = r.AddResult(result.query, result.encoded); r.Err == nil {
@@ -222,6 +229,33 @@ func TestNamedFeaturesCountWithTheirNames(t *testing.T) {
 	require.Nil(t, r.rewriteFeatures())
 	require.Less(t, len(r.features), limits.MaxResponseBytes+limits.MaxSchemaBytes)
 	require.Equal(t, apierror.LimitExceeded, r.checkResponseSize().Reason)
+}
+
+// K1850
+func TestFeaturesOfManyEntitiesAreRequestedWithinTheLimits(t *testing.T) {
+	for _, test := range []struct {
+		rowBytes, maxWorkBytes, maxSentBytes int
+		expected                             *apierror.Error
+	}{
+		{5 << 10, limits.MaxReadWorkBytes, limits.MaxReadWorkBytes, nil},
+		{60 << 10, limits.MaxReadWorkBytes, 2 * limits.MaxReadWorkBytes, ErrOversized},
+		{600 << 10, limits.MaxReadWorkBytes, 2 * limits.MaxReadWorkBytes, ErrOversized},
+		{600 << 10, math.MaxInt, limits.MaxResponseBytes, nil},
+		{900 << 10, math.MaxInt, limits.MaxResponseBytes, errResponseTooLarge},
+	} {
+		columns := []*genpinv1.Column{{Name: "text", Type: genpinv1.ColumnType_COLUMN_TYPE_STRING}}
+		f := newFakeStores(t, &genpinv1.Schema{FeatureGroups: []*genpinv1.FeatureGroupSchema{{Name: "notes", Columns: columns}}})
+		f.isInOrder = true
+		values := &structpb.Struct{Fields: map[string]*structpb.Value{"text": structpb.NewStringValue(strings.Repeat("x", test.rowBytes))}}
+		query := &genpinv1.FeatureQuery{Packed: true}
+		for number := range limits.MaxEntities {
+			id := fmt.Sprint(number)
+			f.applyEvent(&genpinv1.Event{Change: &genpinv1.Event_PutFeatures{PutFeatures: &genpinv1.PutFeatures{EntityId: id, Group: "notes", Values: values}}})
+			query.Entities = append(query.Entities, &genpinv1.EntityReference{Id: id})
+		}
+		require.Equal(t, test.expected, f.runAttempt(&genpinv1.GetContextRequest{Features: query}, test.maxWorkBytes).Err, test)
+		require.Less(t, f.sentBytes, test.maxSentBytes, test)
+	}
 }
 
 func TestDeclinedSearchBecomesALargeRead(t *testing.T) {
