@@ -8,6 +8,8 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -26,6 +28,8 @@ import (
 
 var differentialSeed = flag.Uint64("seed", 0, "the seed of TestRandomChangesAndFaults. With 0, it runs a short form whose "+
 	"connector saves its offsets only when it stops, so that the verdict does not depend on where Debezium resumes")
+
+var differentialStepName = flag.String("steps", "", "a regular expression; TestRandomChangesAndFaults runs each step whose name it matches")
 
 // idCount bounds the ids and the phone numbers.
 const idCount = 24
@@ -162,10 +166,10 @@ func (d *differential) startCapture() {
 	d.capture = d.genpin.startCapture(d.t, telecomMapping, nil, "--brokers", d.servers.brokerAddress, "--replace-existing-items")
 }
 
-func (d *differential) startConnector() {
+func (d *differential) startConnector(overrides ...string) {
 	d.failureCount = 0
-	d.servers.startConnector(d.connectorURL, "producer.override.bootstrap.servers="+d.brokerProxy.address,
-		"database.sslmode=disable", "retriable.restart.connector.wait.ms=1000")
+	d.servers.startConnector(d.connectorURL, append(overrides, "producer.override.bootstrap.servers="+d.brokerProxy.address,
+		"database.sslmode=disable", "retriable.restart.connector.wait.ms=1000")...)
 }
 
 // waitForLastCommit returns the cause if capture stops instead.
@@ -197,6 +201,13 @@ func (d *differential) restartFailedTask() {
 
 // takeSnapshot is the remedy for a stop.
 func (d *differential) takeSnapshot() {
+	d.resetConnector()
+	d.startConnector()
+	d.waitForSnapshot()
+}
+
+// resetConnector also stops capture.
+func (d *differential) resetConnector() {
 	d.servers.connector.stop(syscall.SIGKILL)
 	d.capture.stop(syscall.SIGKILL)
 	require.NoError(d.t, os.RemoveAll(filepath.Join(d.servers.directory, "offsets")))
@@ -204,8 +215,42 @@ func (d *differential) takeSnapshot() {
 		_, err := d.other.Exec(d.t.Context(), "SELECT pg_drop_replication_slot('debezium')")
 		return err == nil
 	})
+}
+
+// alterAfterSnapshot changes values between a snapshot and the first heartbeat.
+func (d *differential) alterAfterSnapshot() {
+	d.resetConnector()
+	d.startConnector("heartbeat.interval.ms=0", "heartbeat.action.query=")
+	d.servers.connector.waitForOutput(d.t, "Processing messages")
+	d.commit("ALTER TABLE tariffs ALTER price TYPE int USING price + 1")
+	d.execute(d.other, "INSERT INTO unmapped DEFAULT VALUES")
+	d.servers.stopConnectorCleanly()
 	d.startConnector()
-	d.waitForSnapshot()
+	d.servers.connector.waitForOutput(d.t, "Processing messages")
+	d.startCapture()
+}
+
+// attachAndDetachPartition lets a heartbeat see each state of an empty table.
+func (d *differential) attachAndDetachPartition() {
+	replacer := strings.NewReplacer("$n", fmt.Sprint(100+len(d.commits)))
+	for _, statement := range []string{
+		"CREATE TABLE contracts_$n (LIKE contracts INCLUDING ALL)",
+		"ALTER TABLE contracts ATTACH PARTITION contracts_$n FOR VALUES FROM ($n) TO ($n + 1)",
+		"ALTER TABLE contracts DETACH PARTITION contracts_$n",
+		"DROP TABLE contracts_$n",
+	} {
+		d.commit(replacer.Replace(statement))
+		if d.commitRandomChanges(); d.waitForLastCommit() != "" {
+			return
+		}
+	}
+}
+
+// runTransactions runs statements that change no compared item, each of which commits by itself.
+func (d *differential) runTransactions(statements ...string) {
+	for _, statement := range statements {
+		d.execute(d.other, strings.ReplaceAll(statement, "$n", fmt.Sprint(100+len(d.commits))))
+	}
 }
 
 // waitForSnapshot starts capture once the connector streams.
@@ -317,7 +362,24 @@ var differentialSteps = []differentialStep{
 	newStatementStep("rewrite", "was rewritten", "ALTER TABLE tariffs ALTER price TYPE int USING price + 1"),
 	newStatementStep("dropped partition", "lost a partition",
 		"DROP TABLE contracts_high; CREATE TABLE contracts_high PARTITION OF contracts FOR VALUES FROM (13) TO (100)"),
+	{"rewrite after a snapshot", "altered during the snapshot", (*differential).alterAfterSnapshot},
+	{"empty partition", "", (*differential).attachAndDetachPartition},
+	newStatementStep("grants and defaults", "", `GRANT ALL ON SCHEMA public TO postgres; GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC;
+		ALTER TABLE lines ALTER revision SET DEFAULT 0, ALTER padding SET DEFAULT ''`),
+	{"added, used and renamed enum value", "enum was renamed", func(d *differential) {
+		d.servers.stopConnectorCleanly()
+		d.runTransactions("ALTER TYPE line_state ADD VALUE 'new $n'", "INSERT INTO lines (id, state) VALUES ($n, 'new $n')",
+			"ALTER TYPE line_state RENAME VALUE 'new $n' TO 'newer $n'", "DELETE FROM lines WHERE id = $n")
+		d.startConnector()
+	}},
+	newStatementStep("swapped column names", "to another column for a time", swapColumns+"UPDATE lines SET revision = revision;"+swapColumns),
+	newStatementStep("renamed schema", "had the name", `ALTER SCHEMA public RENAME TO other;
+		UPDATE other.tariffs SET price = price + 1; ALTER SCHEMA other RENAME TO public`),
+	newStatementStep("unlogged table", "was rewritten", `ALTER TABLE tariffs SET UNLOGGED; UPDATE tariffs SET price = price + 1;
+		ALTER TABLE tariffs SET LOGGED`),
 }
+
+const swapColumns = "ALTER TABLE lines RENAME revision TO x; ALTER TABLE lines RENAME phone TO revision; ALTER TABLE lines RENAME x TO phone;"
 
 // TestRandomChangesAndFaults compares each generation that a reader sees with the database's commits.
 func TestRandomChangesAndFaults(t *testing.T) {
@@ -339,7 +401,11 @@ func TestRandomChangesAndFaults(t *testing.T) {
 		require.NoError(t, err)
 	}
 	steps := differentialSteps[:shortStepCount]
-	if *differentialSeed != 0 {
+	if *differentialStepName != "" {
+		steps = slices.DeleteFunc(slices.Clone(differentialSteps), func(step differentialStep) bool {
+			return !regexp.MustCompile(*differentialStepName).MatchString(step.name)
+		})
+	} else if *differentialSeed != 0 {
 		d.servers.offsetInterval = time.Duration(20+d.random.IntN(1000)) * time.Millisecond
 		steps = nil
 		for range 12 {

@@ -3,7 +3,9 @@ package kafka_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -124,4 +126,35 @@ func testStopAndSnapshot(t *testing.T, f *fixture) {
 	f.requireFeatures("1", nil)
 	produceSnapshot()
 	f.requireFeatures("2", nil)
+}
+
+// K1785: the checkpoint has only the location of the last catalog.
+func testCatalogAfterRestart(t *testing.T, f *fixture) {
+	require.NoError(t, f.broker.CreateTopic("shop.transaction", 1, nil))
+	require.NoError(t, f.broker.CreateTopic("shop.message", 2, nil))
+	f.produceTo("shop.transaction", 0, "", formatNotification("STARTED", 1, ""))
+	f.produceTo("shop.transaction", 0, "", formatNotification("TABLE_SCAN_COMPLETED", 1,
+		`"scanned_collection": "public.usage", "status": "SUCCEEDED", "total_rows_scanned": "0"`))
+	position := 100
+	produceHeartbeat := func(fileID, columnVersion int) {
+		position++
+		catalog := fmt.Sprintf(`{"tables": ["10 0 r d t %d %d 0 0 1 public.usage"]}`, fileID, columnVersion)
+		f.produceTo("shop.message", 1, "", fmt.Sprintf(`{"ts_ms": 2, "source": {"lsn": %d, "sequence": "[\"%d\",\"1\"]"}, `+
+			`"message": {"prefix": "genpin", "content": "%x"}}`, position, position-1, catalog))
+		f.produceTo("shop.transaction", 0, "", fmt.Sprintf(`{"status": "END", "id": "%[1]d:%[1]d", "ts_ms": %d}`, position, time.Now().UnixMilli()))
+	}
+	for columnVersion := 1; columnVersion <= 2; columnVersion++ {
+		capture := f.start(transactionalMapping, nil)
+		for range 4 {
+			produceHeartbeat(10, columnVersion)
+		}
+		waitUntil(t, "the checkpoint has the last catalog", func() bool {
+			require.False(t, capture.hasExited())
+			state, err := f.client.GetStream(t.Context(), f.name)
+			return err == nil && strings.Contains(string(state.SourceCheckpoint), fmt.Sprintf(`"position":%d,`, position))
+		})
+		capture.stop(syscall.SIGKILL)
+	}
+	produceHeartbeat(20, 3)
+	f.start(transactionalMapping, nil).requireFailure(t, "was rewritten")
 }

@@ -41,6 +41,7 @@ func TestRecords(t *testing.T) {
 		"independent_envelopes":  testIndependentEnvelopes,
 		"missing_metadata":       testMissingMetadata,
 		"stop_and_snapshot":      testStopAndSnapshot,
+		"catalog_after_restart":  testCatalogAfterRestart,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

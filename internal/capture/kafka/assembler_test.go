@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -77,12 +78,27 @@ func TestDeleteOfDefaultsIsAppliedIfTheCatalogShowsTheFullIdentity(t *testing.T)
 	row := newRowChange(1, 101)
 	row.needsFullIdentity = true
 	row.err = errNoItem
-	for fullPosition, isCommitted := range map[uint64]bool{0: false, 100: true, 102: false} {
+	for name, test := range map[string]struct {
+		identity               string
+		isAltered, isCommitted bool
+	}{"default": {"d", false, false}, "full": {"f", false, true}, "full only since the delete": {"f", true, false}} {
 		saved := afterTransaction5
 		saved.Catalog = catalogState{
-			Position: 300, VerifiedCommit: 200, ShapeByTopic: map[string]tableShape{"devices": {FullIdentityPosition: fullPosition}},
+			Position: 300, VerifiedCommit: 200, last: &sourceCatalog{tables: []catalogTable{{members: []*relation{{identity: test.identity}}}}},
+			ChecksByTopic: [2]map[string]recordChecks{nil, {"devices": {MayHaveHadOtherIdentity: test.isAltered}}},
 		}
-		require.Equal(t, isCommitted, runSequencer(saved, nil, newTransactionLog(1), []change{row}) == "commit", fullPosition)
+		require.Equal(t, test.isCommitted, runSequencer(saved, nil, newTransactionLog(1), []change{row}) == "commit", name)
+	}
+}
+
+// K1785
+func TestRowMustKeepTheColumnsThatTheCheckpointHasADigestOf(t *testing.T) {
+	saved := afterTransaction5
+	saved.ColumnDigestByTopic = map[string]uint32{"devices": hashPrefixes([]string{"id", "fee"})[2]}
+	for columns, expected := range map[string]string{"id fee": "^commit", "id fee plan": "^commit", "id": "lacks a column", "id plan": "lacks a column"} {
+		row := newRowChange(1, 101)
+		row.columns = strings.Fields(columns)
+		require.Regexp(t, expected, runSequencer(saved, nil, newTransactionLog(1), []change{row}), columns)
 	}
 }
 

@@ -73,7 +73,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	if err := a.createSequencer(ctx, converters[0].mapper, first); err != nil {
+	if err := a.createSequencer(ctx, converters[0], first); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -202,7 +202,7 @@ func (a *attempt) createConverters(ctx context.Context) (converters []*converter
 	return converters, nil
 }
 
-func (a *attempt) createSequencer(ctx context.Context, mapper *record.Mapper, first *barrier) error {
+func (a *attempt) createSequencer(ctx context.Context, c *converter, first *barrier) error {
 	tableCount := len(a.Mapping.Tables)
 	if len(a.topics) == tableCount {
 		records := &recordSequencer{topics: a.topics}
@@ -213,16 +213,16 @@ func (a *attempt) createSequencer(ctx context.Context, mapper *record.Mapper, fi
 		}
 		a.Logger.Info("reading the topics as one transaction, which replaces the existing items")
 		records.loadEnd = first
-		return a.startReplacement(ctx, mapper)
+		return a.startReplacement(ctx, c.mapper)
 	}
 	log := a.topics[tableCount].partitions[0]
 	a.transactions = newTransactionSequencer(a.topics[:tableCount], log, a.topics[tableCount+1], a.positions, a.newestSnapshot)
 	a.sequencer = a.transactions
 	if a.transactions.snapshot == nil {
-		return nil
+		return a.restoreCatalog(ctx, c, first)
 	}
 	a.Logger.Info("reading a snapshot of the connector", "row_counts", a.newestSnapshot.rowCounts)
-	return a.startReplacement(ctx, mapper)
+	return a.startReplacement(ctx, c.mapper)
 }
 
 // startReplacement makes the first unit replace all items of the mapping.

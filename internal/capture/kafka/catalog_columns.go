@@ -3,29 +3,29 @@ package kafka
 import (
 	"crypto/sha256"
 	"encoding/base64"
-	"fmt"
-	"math"
 	"slices"
-	"strconv"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
 )
 
-const (
-	nameHashLength = 4
-	// unusedNameHash stands for a column number that the mapping has never used.
-	unusedNameHash = "----"
-)
+const nameHashLength = 4
 
-// usedColumn is a column that a mapping reads.
-type usedColumn struct {
-	number   int
-	nameHash string
+// columnName is the name of a column at some time.
+type columnName struct {
+	Number int    `json:"number"`
+	Hash   string `json:"hash"`
+}
+
+// catalogColumn is a row of pg_attribute.
+type catalogColumn struct {
+	columnName
+	// isUsed is set if the mapping reads the column.
+	isUsed bool
 	// enumID is the enum that its type is, or is a domain or an array of, or else 0.
 	enumID uint64
+	// version is the row's xmin, or 0 if that is the transaction that created the table.
+	version uint64
 }
 
 // enumLabel is a row of pg_enum.
@@ -33,16 +33,9 @@ type enumLabel struct {
 	ID   uint64 `json:"id"`
 	Text string `json:"text"`
 	// Version is the row's xmin.
-	Version uint64  `json:"version"`
-	Order   float64 `json:"order"`
-}
-
-// enumShape identifies the labels of an enum. One that is added later has a higher id.
-type enumShape struct {
-	MaxLabelID uint64 `json:"max_label_id"`
-	Digest     uint64 `json:"digest"`
-	// Rows has sums over the labels. Its digest covers their sort order, which ADD VALUE may renumber.
-	Rows rowVersion `json:"rows,omitzero"`
+	Version uint64 `json:"version"`
+	// Order is the position in the enum, which ADD VALUE may renumber.
+	Order float64 `json:"order"`
 }
 
 // hashName gives what the heartbeat does, which has no room for the names of all columns.
@@ -51,72 +44,95 @@ func hashName(name string) string {
 	return base64.StdEncoding.EncodeToString(sum[:])[:nameHashLength]
 }
 
-// selectColumns takes a "HASH" or "HASH:TYPE" for each column number, and returns the columns that named uses.
-func selectColumns(columns []string, named mapping.NamedColumns, enumIDByType map[uint64]uint64) (used []usedColumn) {
+// parseColumns takes a "HASH[:TYPE][@VERSION]" for each column number.
+func parseColumns(texts []string, named mapping.NamedColumns, enumIDByType map[uint64]uint64) []catalogColumn {
 	var namedHashes []string
 	for _, name := range named.All {
 		namedHashes = append(namedHashes, hashName(name))
 	}
-	for index, column := range columns {
-		nameHash, typeText, _ := strings.Cut(column, ":")
-		if len(nameHash) == nameHashLength && (named.SelectsAll || slices.Contains(namedHashes, nameHash)) {
-			typeID, _ := strconv.ParseUint(typeText, 10, 64) // A built-in type is absent, and gives 0.
-			used = append(used, usedColumn{number: index + 1, nameHash: nameHash, enumID: enumIDByType[typeID]})
+	columns := make([]catalogColumn, len(texts))
+	for index, text := range texts {
+		text, versionText, _ := strings.Cut(text, "@")
+		hash, typeText, _ := strings.Cut(text, ":")
+		columns[index] = catalogColumn{
+			columnName: columnName{Number: index + 1, Hash: hash}, isUsed: named.SelectsAll || slices.Contains(namedHashes, hash),
+			enumID: enumIDByType[parseCount([]byte(typeText))], version: parseCount([]byte(versionText)),
 		}
 	}
-	return used
+	return columns
 }
 
-// addColumnNames returns saved, a tableShape.NameHashes, with the columns of used. It fails if a name has passed to another
-// column, whose values no record has given to the items.
-func addColumnNames(saved string, used []usedColumn) (string, error) {
-	var hashes []string
-	for start := 0; start+nameHashLength <= len(saved); start += nameHashLength {
-		hashes = append(hashes, saved[start:start+nameHashLength])
+// findColumn returns the first of columns whose name has hash, or nil.
+func findColumn(columns []catalogColumn, hash string) *catalogColumn {
+	if index := slices.IndexFunc(columns, func(column catalogColumn) bool { return column.Hash == hash }); index >= 0 {
+		return &columns[index]
 	}
-	savedHashes := slices.Clone(hashes)
-	for _, column := range used {
-		for len(hashes) < column.number {
-			hashes = append(hashes, unusedNameHash)
-		}
-		hash := &hashes[column.number-1]
-		if index := slices.Index(savedHashes, column.nameHash); index >= 0 && *hash != column.nameHash {
-			return "", fmt.Errorf("has given the name of its mapped column number %d to column number %d; finish that change", index+1, column.number)
-		}
-		if *hash == unusedNameHash {
-			*hash = column.nameHash
-		}
-	}
-	return strings.Join(hashes, ""), nil
+	return nil
 }
 
-// compareEnums returns the shape of each enum of used. It fails if a label that saved covers has changed.
-func compareEnums(saved map[uint64]enumShape, used []usedColumn, labelsByEnum map[uint64][]enumLabel) (map[uint64]enumShape, error) {
-	shapeByEnum := map[uint64]enumShape{}
-	for _, column := range used {
-		labels := labelsByEnum[column.enumID]
-		if len(labels) == 0 {
+func (t *catalogTable) listUsedNames() (names []columnName) {
+	for _, column := range t.columns {
+		if column.isUsed {
+			names = append(names, column.columnName)
+		}
+	}
+	return names
+}
+
+// listLabels returns those of the enum of each used column.
+func (t *catalogTable) listLabels(catalog *sourceCatalog) (labels []enumLabel) {
+	for _, column := range t.columns {
+		if column.isUsed {
+			labels = append(labels, catalog.labelsByEnum[column.enumID]...)
+		}
+	}
+	return labels
+}
+
+// compareColumns fails if a used name has passed to another column, whose values no record has given to the items, or if
+// a label of a used enum has changed.
+func (c *tableComparison) compareColumns(before, after *catalogTable) error {
+	known, current := slices.Concat(c.formerNames, before.listUsedNames()), after.listUsedNames()
+	for _, name := range current {
+		index := slices.IndexFunc(known, func(other columnName) bool { return other.Hash == name.Hash })
+		if index >= 0 && !slices.Contains(known, name) {
+			return newDDLError("has given the name of its mapped column number %d to column number %d", known[index].Number, name.Number)
+		}
+	}
+	c.formerNames = slices.DeleteFunc(known, func(name columnName) bool { return slices.Contains(current, name) })
+	if len(after.columns) > len(before.columns)+1 {
+		c.checks.FirstNewColumn = len(before.columns) + 1
+	}
+	for index, column := range after.columns {
+		if index < len(before.columns) && column.isUsed && column.version != before.columns[index].version {
+			c.checks.MayHaveHadOtherColumnNames = true
+		}
+		if index < len(before.columns) && column.Hash != before.columns[index].Hash {
+			c.checks.HasOtherColumnNames = true
+		}
+		if !column.isUsed {
 			continue
 		}
-		previous := saved[column.enumID]
-		older := computeEnumShape(labels, previous.MaxLabelID)
-		if older.Digest != previous.Digest || older.Rows.isRewriteOf(previous.Rows) {
-			return nil, fmt.Errorf("has an enum in its mapped column number %d, and a value of that enum was renamed; finish that change", column.number)
+		if err := c.compareLabels(column); err != nil {
+			return err
 		}
-		shapeByEnum[column.enumID] = computeEnumShape(labels, math.MaxUint64)
 	}
-	return shapeByEnum, nil
+	return nil
 }
 
-// computeEnumShape leaves out the labels above maxID.
-func computeEnumShape(labels []enumLabel, maxID uint64) (shape enumShape) {
-	for _, label := range labels {
-		if label.ID <= maxID {
-			shape.MaxLabelID = max(shape.MaxLabelID, label.ID)
-			shape.Digest += xxhash.Sum64String(fmt.Sprint(label.ID, " ", label.Text))
-			shape.Rows.Xmin += label.Version
-			shape.Rows.Digest += xxhash.Sum64String(fmt.Sprint(label.ID, " ", label.Order))
+func (c *tableComparison) compareLabels(column catalogColumn) error {
+	labelByID := map[uint64]enumLabel{}
+	for _, label := range c.before.labelsByEnum[column.enumID] {
+		labelByID[label.ID] = label
+	}
+	for _, label := range c.after.labelsByEnum[column.enumID] {
+		previous, exists := labelByID[label.ID]
+		if exists && (label.Text != previous.Text || label.Version != previous.Version && label.Order == previous.Order) {
+			return newDDLError("has an enum in its mapped column number %d, and a value of that enum was renamed", column.Number)
+		}
+		if label != previous {
+			c.checks.MayHaveHadOtherLabels = true
 		}
 	}
-	return shape
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"github.com/twmb/franz-go/pkg/kgo"
@@ -118,16 +119,57 @@ func TestTableWhoseRowsTheTopicMayLackStopsCapture(t *testing.T) {
 	}
 }
 
-// K1782
-func TestTransactionThatFillsAndAttachesAPartitionStopsCapture(t *testing.T) {
+// K1722
+func TestChecksApplyUntilTheCatalogAfterTheNext(t *testing.T) {
 	const partitioned = "10 0 p d t 0 5 0 0 1 public.d"
 	f := newCatalogFixture(t)
-	require.NoError(t, f.addHeartbeat(90, true, partitioned))
+	f.otherFields = `"sizes": ["n 0", "e 0"]`
+	require.NoError(t, f.addHeartbeat(90, true, partitioned+",12 10 r d t 12 6 0 0 1 public.d2"))
 	for heartbeatCount := 1; heartbeatCount <= 3; heartbeatCount++ {
-		require.NoError(t, f.addHeartbeat(90, true, partitioned+",12 10 r d t 12 6 0 0 1 public.d2"))
-		require.NoError(t, f.positions.Catalog.checkNewPartitions(&change{unmappedTables: []string{"public.other"}}))
-		err := f.positions.Catalog.checkNewPartitions(&change{unmappedTables: []string{"public.d2", "public.other"}})
-		require.Equal(t, heartbeatCount <= 2, err != nil, heartbeatCount)
+		require.NoError(t, f.addHeartbeat(90, true, partitioned))
+		require.NoError(t, f.checkChange(0, &change{}))
+		require.Equal(t, heartbeatCount <= 2, f.checkChange(0, &change{isInsert: true}) != nil, heartbeatCount)
+	}
+}
+
+// K1722
+func TestHeartbeatThatFindsAnEmptyPartitionLockedIsSkippedForALimitedTime(t *testing.T) {
+	const (
+		partitioned   = "10 0 p d t 0 5 0 0 1 public.d"
+		withPartition = partitioned + ",12 10 r d t 12 6 0 0 1 public.d2"
+	)
+	for _, lockDuration := range []time.Duration{maxLockWait / 2, maxLockWait} {
+		f := newCatalogFixture(t)
+		f.otherFields = `"sizes": ["n 0", "e 0"]`
+		require.NoError(t, f.addHeartbeat(90, true, withPartition))
+		f.positions.Catalog.ReadTime -= lockDuration.Milliseconds()
+		f.otherFields = `"sizes": ["n 0", "l 0"]`
+		require.NoError(t, f.addHeartbeat(91, true, withPartition))
+		isSkipped := lockDuration < maxLockWait
+		require.Equal(t, isSkipped, f.positions.Catalog.PreviousCommit == 90)
+		require.Equal(t, isSkipped, f.addHeartbeat(92, true, partitioned) == nil)
+	}
+}
+
+// K1785
+func TestCatalogWhoseRecordIsGoneIsReplacedOnlyByAnEqualOne(t *testing.T) {
+	for lines, expected := range map[string]string{
+		"20 0 r d t 20 5 0 0 1 public.other," + plainTable: "",
+		"10 0 r d t 10 9 0 0 1 public.d":                   "no longer has the previous heartbeat",
+	} {
+		f := newCatalogFixture(t)
+		require.NoError(t, f.addHeartbeat(110, true, plainTable))
+		require.NoError(t, f.addHeartbeat(120, true, plainTable))
+		saved, err := decodeCheckpoint(encodeCheckpoint(nil, f.positions))
+		require.NoError(t, err)
+		f.positions = saved.Positions
+		require.False(t, f.isVerified(&change{}))
+		if err := f.addHeartbeat(130, true, lines); expected == "" {
+			require.NoError(t, err)
+			require.True(t, f.isVerified(&change{}))
+		} else {
+			require.ErrorContains(t, err, expected)
+		}
 	}
 }
 

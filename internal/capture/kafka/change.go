@@ -52,6 +52,9 @@ type change struct {
 	half        keyUpdateHalf
 	// needsFullIdentity says that err does not apply if the table has REPLICA IDENTITY FULL.
 	needsFullIdentity bool
+	// isKeyOnly is set in a delete that is right only if the table has the REPLICA IDENTITY FULL that its mapping declares.
+	isKeyOnly bool
+	isInsert  bool
 	// isLooseMessage is set in a logical message outside any transaction.
 	isLooseMessage bool
 	events         []*genpinv1.Event
@@ -63,6 +66,8 @@ type change struct {
 	err error
 
 	transactionID string
+	// xid is the id of the transaction of a snapshot's record or of a heartbeat, or 0.
+	xid uint32
 	// logPosition is the source's position of a snapshot, of a change, of a transaction's first change in a BEGIN, and
 	// of its commit in an END.
 	logPosition uint64
@@ -78,6 +83,8 @@ type change struct {
 	unmappedTables []string
 	// columns has those of the new row if the table's mapping selects all, and is nil otherwise.
 	columns []string
+	// newRow is the JSON object of the row after a change of a transaction, or nil.
+	newRow []byte
 	// catalog is that of a heartbeat, or nil.
 	catalog *sourceCatalog
 	// commitTime is that of an END or a change, or the start of a snapshot's transaction, by the source's clock.

@@ -315,3 +315,39 @@ func TestArrayThatMayBeMultidimensionalMarksItsItem(t *testing.T) {
 		require.Regexp(t, expected, describeChange(t, c, `{"id": 1}`, value), array)
 	}
 }
+
+// K1881: each table's first record bound every table again, and each binding indexed the whole schema.
+func TestFirstRecordOfATableCostsTheSameAmongManyTables(t *testing.T) {
+	countAllocations := func(tableCount int) float64 {
+		text := "tables:"
+		for index := range tableCount {
+			text += fmt.Sprintf("\n- {topic: t%[1]d, nodes: [{type: n%[1]d, id: 'n%[1]d-{id}', properties: all}]}", index)
+		}
+		c, topicIndex := newTestConverter(t, text), 0
+		return testing.AllocsPerRun(4, func() {
+			fetched := &chunk{topicIndex: topicIndex, records: []*kgo.Record{{Value: []byte(`{"id": 1, "fee": 2}`)}}}
+			require.NoError(t, c.convertChunk(t.Context(), fetched))
+			require.Len(t, fetched.changes[0].events, 1)
+			topicIndex++
+		})
+	}
+	require.Less(t, countAllocations(100), 1.5*countAllocations(5))
+}
+
+func TestKeyReservationOutlastsNewColumns(t *testing.T) {
+	c := newTestConverter(t, `tables: [{topic: a, nodes: [{type: a, id: "n-{id}", properties: all}]}, {topic: b, nodes: [{type: b, id: "n-b-{id}"}]}]`)
+	require.Equal(t, "PutNode", describeChange(t, c, "", `{"id": "1"}`))
+	require.Contains(t, describeChange(t, c, "", `{"id": "b-1", "fee": 2}`), "also fits the template of another mapping")
+}
+
+// K1784
+func TestDeleteWithOnlyItsKeyIsNotTrustedForTheDeclaredIdentity(t *testing.T) {
+	c := newTestConverter(t, `{debezium: {topic_prefix: p}, tables: [{table: d, replica_identity_full: true, nodes: [{type: d, id: "d-{phone}"}]}]}`)
+	for before, isKeyOnly := range map[string]bool{`{"id": 1, "phone": null}`: true, `{"id": 1, "phone": 7}`: false} {
+		fetched := &chunk{records: []*kgo.Record{{Key: []byte(`{"id": 1}`), Value: []byte(`{"op": "d", "before": ` + before +
+			`, "source": {"connector": "postgresql", "schema": "public", "table": "d"}, "transaction": {"id": "1:1"}}`)}}}
+		require.NoError(t, c.convertChunk(t.Context(), fetched))
+		require.NoError(t, fetched.changes[0].err)
+		require.Equal(t, isKeyOnly, fetched.changes[0].isKeyOnly, before)
+	}
+}

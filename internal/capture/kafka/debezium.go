@@ -145,6 +145,7 @@ func (c *converter) readOrder(table *mapping.Table, operation string, converted 
 			"database; take no such snapshots%s", snapshotRemedy)
 	case operation == "r":
 		converted.kind = snapshotKind
+		converted.xid = parseXID(source)
 		return nil
 	case len(transaction) == 0:
 		return newRefusal(`the record has no transaction metadata; set "independent_records: true" under "debezium", `+
@@ -176,6 +177,10 @@ func (c *converter) convertEnvelope(
 		err := c.readOrder(table.Binding.Table, operation, converted)
 		converted.readTime = findTime(object.Fields).UnixMilli()
 		converted.half = findKeyUpdateHalf(source)
+		if converted.kind == transactionKind {
+			converted.isInsert = operation == "c"
+			converted.newRow = bytes.Clone(record.FindField(object.Fields, "after"))
+		}
 		if converted.kind == snapshotKind {
 			for index, seed := range digestSeeds {
 				converted.valueDigest[index] = maphash.Bytes(seed, source.Value)
@@ -308,7 +313,8 @@ func (c *converter) convertDelete(
 	if err := c.appendEvents(table, c.oldRow, nil); err != nil {
 		return err
 	}
-	if table.Binding.Table.HasFullReplicaIdentity {
+	isDeclaredFull := table.Binding.Table.HasFullReplicaIdentity
+	if isDeclaredFull && !c.isTransactional {
 		return nil
 	}
 	key, name, err := c.findIDOutsideKey(ctx, table, source)
@@ -316,9 +322,14 @@ func (c *converter) convertDelete(
 		return err
 	}
 	for _, field := range before.Fields {
-		if !isFallback(field, before.Schema) && record.FindField(key.Fields, string(field.Name)) == nil {
+		// Only a converter without the documented settings gives a nullable column its default.
+		isSent := !isFallback(field, before.Schema) || isDeclaredFull && before.Schema.IsOptional(field) && string(field.Value) != "null"
+		if isSent && record.FindField(key.Fields, string(field.Name)) == nil {
 			return nil
 		}
+	}
+	if converted.isKeyOnly = isDeclaredFull; isDeclaredFull {
+		return nil
 	}
 	cause := record.NewInvalidError("the delete has only the row's key, so it may lack column %q, which is in an id; %s",
 		name, fullIdentityRemedy)

@@ -1,7 +1,7 @@
 package kafka
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -33,36 +33,63 @@ const (
 	publishOne        = "CREATE PUBLICATION dbz_publication FOR TABLE d WITH (publish_via_partition_root);"
 )
 
-// startHeartbeats returns a function that runs setup, a heartbeat, each line of statements as a transaction, and another
-// heartbeat. It returns the cause with which that stops capture. The heartbeats have a role without privileges.
-func startHeartbeats(t *testing.T) (runChange func(setup, statements string) error) {
-	connection, err := pgx.Connect(t.Context(), postgrestest.Start(t).URL)
+// heartbeatSource is a database whose heartbeats have a role without privileges.
+type heartbeatSource struct {
+	t          *testing.T
+	url, query string
+	connection *pgx.Conn
+}
+
+func startHeartbeats(t *testing.T) *heartbeatSource {
+	h := &heartbeatSource{t: t, url: postgrestest.Start(t, "autovacuum=off").URL, query: readHeartbeatQuery(t)}
+	var err error
+	h.connection, err = pgx.Connect(t.Context(), h.url)
 	require.NoError(t, err)
-	execute := func(statements string) {
-		_, err := connection.Exec(t.Context(), statements)
-		require.NoError(t, err, statements)
+	h.execute("CREATE ROLE connector")
+	return h
+}
+
+// execute runs each line of statements as a transaction.
+func (h *heartbeatSource) execute(statements string) {
+	for line := range strings.Lines(statements) {
+		_, err := h.connection.Exec(h.t.Context(), line)
+		require.NoError(h.t, err, line)
 	}
-	execute("CREATE ROLE connector")
-	query := readHeartbeatQuery(t)
-	return func(setup, statements string) error {
-		f := newCatalogFixture(t)
-		f.converter = newTestConverter(t, namedMapping)
-		addHeartbeat := func() error {
-			var content []byte
-			execute("SET ROLE connector")
-			defer execute("RESET ROLE")
-			require.NoError(t, connection.QueryRow(t.Context(), query).Scan(&content))
-			catalog := f.converter.parseCatalog(content)
-			require.NotNil(t, catalog, "%s", content)
-			return f.addCatalog(&change{catalog: catalog, logPosition: 1})
-		}
-		execute(resetStatements + setup)
-		require.NoError(t, addHeartbeat(), setup)
-		for line := range strings.Lines(statements) {
-			execute(line)
-		}
-		return addHeartbeat()
-	}
+}
+
+func (h *heartbeatSource) assignXID() (xid uint32) {
+	require.NoError(h.t, h.connection.QueryRow(h.t.Context(), "SELECT txid_current()").Scan(&xid))
+	return xid
+}
+
+func (h *heartbeatSource) readCatalog(f *catalogFixture) *sourceCatalog {
+	var content []byte
+	h.execute("SET ROLE connector")
+	defer h.execute("RESET ROLE")
+	require.NoError(h.t, h.connection.QueryRow(h.t.Context(), h.query).Scan(&content))
+	catalog := f.converter.parseCatalog(content)
+	require.NotNil(h.t, catalog, "%s", content)
+	return catalog
+}
+
+func (h *heartbeatSource) addHeartbeat(f *catalogFixture) error {
+	return f.addCatalog(&change{catalog: h.readCatalog(f), logPosition: 1, xid: h.assignXID()})
+}
+
+// reset returns a sequencer without a catalog, for the tables of setup.
+func (h *heartbeatSource) reset(setup string) *catalogFixture {
+	h.execute(resetStatements + setup)
+	f := newCatalogFixture(h.t)
+	f.converter = newTestConverter(h.t, namedMapping)
+	return f
+}
+
+// runChange runs setup, a heartbeat, statements and another heartbeat. It returns the cause with which that stops capture.
+func (h *heartbeatSource) runChange(setup, statements string) (*catalogFixture, error) {
+	f := h.reset(setup)
+	require.NoError(h.t, h.addHeartbeat(f), setup)
+	h.execute(statements)
+	return f, h.addHeartbeat(f)
 }
 
 // K1721, K1780, K1781, K1782
@@ -101,7 +128,7 @@ func TestDDLThatIsUndoneBetweenTwoHeartbeatsStopsCapture(t *testing.T) {
 		fmt.Fprintf(&addLabels, "ALTER TYPE state ADD VALUE 'c%d' BEFORE 'b'\n", index)
 	}
 	checkHeartbeatCases(t, []heartbeatCase{
-		{withPartition, "ALTER TABLE d DETACH PARTITION d1; ALTER TABLE d ATTACH PARTITION d1 DEFAULT", "attached again"},
+		{withPartition, "ALTER TABLE d DETACH PARTITION d1; INSERT INTO d1 VALUES (1); ALTER TABLE d ATTACH PARTITION d1 DEFAULT", "attached again"},
 		{asPartition + "CREATE PUBLICATION dbz_publication FOR TABLE p", reattach, "has left"},
 		{asPartition + publishOne, reattach, ""},
 		{createTable + publishAll, alterPublication + "SET (publish = 'insert');" + alterPublication + "SET (publish = 'insert, update, delete, truncate')", "other options"},
@@ -132,49 +159,187 @@ func TestTableThatKeepsAnEntryOfThePublicationStopsNothing(t *testing.T) {
 type heartbeatCase struct{ setup, change, expected string }
 
 func checkHeartbeatCases(t *testing.T, cases []heartbeatCase) {
-	runChange := startHeartbeats(t)
+	h := startHeartbeats(t)
 	for _, test := range cases {
-		if err := runChange(test.setup, test.change); test.expected == "" {
-			assert.NoError(t, err, test.change)
-		} else {
-			assert.ErrorContains(t, err, test.expected, test.change)
+		_, err := h.runChange(test.setup, test.change)
+		assertStop(t, test.expected, err, test.change)
+	}
+}
+
+func assertStop(t *testing.T, expected string, err error, description string) {
+	t.Helper()
+	if expected == "" {
+		assert.NoError(t, err, description)
+	} else {
+		assert.ErrorContains(t, err, expected, description)
+	}
+}
+
+const (
+	withEmptyPartition = createPartitioned + "CREATE TABLE d1 PARTITION OF d DEFAULT;" + publishOne
+	withOtherTable     = createPartitioned + "CREATE TABLE d1 (LIKE d);" + publishOne
+	attachPartition    = "ALTER TABLE d ATTACH PARTITION d1 DEFAULT"
+	detachPartition    = "ALTER TABLE d DETACH PARTITION d1"
+	insertRow          = "INSERT INTO d1 VALUES (1);"
+)
+
+// K1722, K1782, K1783, K1880
+func TestOnlyAnEmptyPartitionCanJoinOrLeaveATable(t *testing.T) {
+	const (
+		createLike  = "CREATE TABLE d1 (LIKE d);"
+		removeRows  = "\nDELETE FROM d1\nVACUUM d1"
+		createLevel = "CREATE TABLE d1 (LIKE d) PARTITION BY LIST (id); CREATE TABLE d2 PARTITION OF d1 DEFAULT;"
+	)
+	checkHeartbeatCases(t, []heartbeatCase{
+		{withOtherTable, attachPartition, ""},
+		{withOtherTable + "\nVACUUM ANALYZE d1", attachPartition + "\nANALYZE d", ""},
+		{createPartitioned + publishOne, createLike + "\n" + attachPartition + "\nANALYZE d", ""},
+		{createPartitioned + publishOne, createLevel + attachPartition, ""},
+		{createPartitioned + publishOne, "CREATE TABLE d1 PARTITION OF d DEFAULT;" + insertRow + "ALTER TABLE d1 REPLICA IDENTITY FULL", ""},
+		{withEmptyPartition, detachPartition, ""},
+		{withEmptyPartition, "DROP TABLE d1", ""},
+		{withEmptyPartition, "TRUNCATE d1", ""},
+		{withEmptyPartition, "VACUUM FULL d1", ""},
+		{withEmptyPartition + insertRow + removeRows, "DROP TABLE d1", ""},
+		{withOtherTable, insertRow + attachPartition, "may have rows"},
+		{withOtherTable, insertRow + attachPartition + removeRows, "may have rows"},
+		{withOtherTable + insertRow, attachPartition + "; TRUNCATE d1", "may have rows"},
+		{createPartitioned + publishOne, createLike + insertRow + attachPartition, "before it became a partition"},
+		{createPartitioned + publishOne, createLike + insertRow + attachPartition + removeRows, "before it became a partition"},
+		{createPartitioned + publishOne, createLevel + insertRow + attachPartition, "before it became a partition"},
+		{withEmptyPartition + insertRow, "DROP TABLE d1", "lost a partition"},
+		{withEmptyPartition + insertRow, "TRUNCATE d1", "truncated"},
+		{withEmptyPartition, "ALTER TABLE d1 SET UNLOGGED;" + insertRow + "ALTER TABLE d1 SET LOGGED", "rewritten"},
+		{createPartitioned + publishOne, "CREATE UNLOGGED TABLE d1 PARTITION OF d DEFAULT", "unlogged or foreign partition"},
+	})
+}
+
+// K1722
+func TestHeartbeatDoesNotWaitForTheLockOfAnEmptyPartition(t *testing.T) {
+	h := startHeartbeats(t)
+	f := h.reset(withEmptyPartition)
+	require.NoError(t, h.addHeartbeat(f))
+	other, err := pgx.Connect(t.Context(), h.url)
+	require.NoError(t, err)
+	_, err = other.Exec(t.Context(), "BEGIN; DROP TABLE d1")
+	require.NoError(t, err)
+	require.True(t, f.positions.Catalog.mustSkip(&change{catalog: h.readCatalog(f)}))
+}
+
+// K1784
+func TestUndoneUnloggedTableOrIdentityIndexStopsCapture(t *testing.T) {
+	const (
+		withText  = "CREATE TABLE d (id int PRIMARY KEY, state text);" + publishAll
+		withIndex = "CREATE TABLE d (id int PRIMARY KEY, state int NOT NULL); CREATE UNIQUE INDEX i ON d (state);" + publishAll
+	)
+	checkHeartbeatCases(t, []heartbeatCase{
+		{withText, "ALTER TABLE d SET UNLOGGED; INSERT INTO d VALUES (1); ALTER TABLE d SET LOGGED", "was rewritten"},
+		{withText, "VACUUM FULL d", ""},
+		{withText, "CLUSTER d USING d_pkey", ""},
+		{createTable + publishAll, "ALTER TABLE d ADD note text", ""},
+		{withIndex, "ALTER TABLE d REPLICA IDENTITY USING INDEX i\nALTER TABLE d REPLICA IDENTITY DEFAULT", "USING INDEX for a time"},
+		{withIndex, "CLUSTER d USING i", ""},
+		{withIndex, "REINDEX TABLE d\nVACUUM FULL d\nGRANT SELECT ON d TO connector", ""},
+		{withIndex, "REINDEX INDEX CONCURRENTLY i\nALTER TABLE d ADD UNIQUE USING INDEX i, OWNER TO connector", ""},
+	})
+}
+
+// K1722, K1783, K1784
+func TestRecordsShowWhatTheCatalogsLeaveOpen(t *testing.T) {
+	const (
+		plain        = createTable + publishAll
+		withArray    = "CREATE TABLE d (id int, state state[]);" + publishAll
+		addLabel     = "ALTER TYPE state ADD VALUE 'c'\n"
+		renameLabel  = "ALTER TYPE state RENAME VALUE 'c' TO 'd'"
+		swapNames    = "ALTER TABLE d RENAME state TO x; ALTER TABLE d RENAME color TO state; ALTER TABLE d RENAME x TO color;"
+		withoutState = "CREATE TABLE d (id int PRIMARY KEY);" + publishAll
+		changeOwner  = "ALTER TABLE d OWNER TO connector;"
+		full         = plain + "ALTER TABLE d REPLICA IDENTITY FULL"
+	)
+	newRow := func(row string) change { return change{newRow: []byte(row)} }
+	newEnd := func(table string) change { return change{unmappedTables: []string{table}} }
+	h := startHeartbeats(t)
+	for _, test := range []struct {
+		setup, change string
+		record        change
+		expected      string
+	}{
+		{plain, addLabel + renameLabel, newRow(`{"id": 1, "state": "c"}`), "enum was renamed"},
+		{withArray, addLabel + renameLabel, newRow(`{"id": 1, "state": ["a", "c"]}`), "enum was renamed"},
+		{withArray, addLabel, newRow(`{"id": 1, "state": ["a", null, "c"]}`), ""},
+		{plain, addLabel, newRow(`{"id": 1, "state": "c", "color": "unmapped"}`), ""},
+		{plain, swapNames + swapNames, newRow(`{"id": 1, "color": "a", "state": "red"}`), "to another column for a time"},
+		{plain, swapNames + swapNames, newRow(`{"id": 1, "state": "a", "color": "red"}`), ""},
+		{"CREATE TABLE d (id int, x int, state int);" + publishAll, "ALTER TABLE d DROP x, ADD x int, ALTER state SET DEFAULT 1", newRow(`{"id": 1, "x": 1, "state": 1}`), ""},
+		{withoutState, "ALTER TABLE d ADD state int\nALTER TABLE d DROP state, ADD state int", newRow(`{"id": 1, "state": 1}`), "another new column"},
+		{withoutState, "ALTER TABLE d ADD x int, ADD state int", newRow(`{"id": 1, "x": 1, "state": 1}`), ""},
+		{plain, "ALTER SCHEMA public RENAME TO s; ALTER SCHEMA s RENAME TO public", newEnd("s.d"), "had the name s.d"},
+		{plain, "GRANT USAGE ON SCHEMA public TO connector", newEnd("public.dropped"), ""},
+		{plain, "ALTER TABLE d RENAME TO x; ALTER TABLE x RENAME TO d;" + changeOwner, newEnd("public.x"), "had the name public.x"},
+		{plain, changeOwner + "CREATE TABLE x ()", newEnd("public.x"), ""},
+		{full, "ALTER TABLE d REPLICA IDENTITY DEFAULT; ALTER TABLE d REPLICA IDENTITY FULL", change{isKeyOnly: true}, "no REPLICA IDENTITY FULL"},
+		{plain, "", change{isKeyOnly: true}, "no REPLICA IDENTITY FULL"},
+		{full, "", change{isKeyOnly: true}, ""},
+		{withEmptyPartition, insertRow + "DROP TABLE d1", change{isInsert: true}, "may have got this row"},
+		{withEmptyPartition, insertRow + detachPartition, change{isInsert: true}, "may have got this row"},
+		{createPartitioned + publishOne, "CREATE TABLE d1 PARTITION OF d DEFAULT\n" + insertRow + "TRUNCATE d1", change{isInsert: true}, "may have got this row"},
+		{withEmptyPartition, detachPartition, change{isInsert: true}, ""},
+		{withOtherTable, attachPartition, change{isInsert: true}, ""},
+	} {
+		f, err := h.runChange(test.setup, test.change)
+		require.NoError(t, err, test.change)
+		assertStop(t, test.expected, cmp.Or(f.checkEnd(&test.record), f.checkChange(0, &test.record)), test.change)
+	}
+}
+
+// K1783
+func TestFirstHeartbeatShowsTheDDLSinceTheSnapshot(t *testing.T) {
+	const (
+		plain  = createTable + "INSERT INTO d VALUES (1);" + publishOne
+		filled = withEmptyPartition + insertRow
+	)
+	h := startHeartbeats(t)
+	for _, test := range []struct {
+		heartbeatCase
+		selectsAll bool
+	}{
+		{heartbeatCase{plain + "ALTER TABLE d ALTER id TYPE bigint; ALTER TYPE state RENAME VALUE 'a' TO 'c'", "", ""}, true},
+		{heartbeatCase{plain + "\nVACUUM FULL d", "ALTER TABLE d ADD x int, ADD y int; CREATE INDEX ON d (state); GRANT SELECT ON d TO connector", ""}, true},
+		{heartbeatCase{plain, "ALTER TABLE d DROP color, ADD x int DEFAULT 1; ALTER TYPE color ADD VALUE 'blue'", ""}, false},
+		{heartbeatCase{plain, "ALTER TABLE d ALTER state SET DEFAULT 'a'; ALTER PUBLICATION dbz_publication SET TABLE d", ""}, true},
+		{heartbeatCase{withOtherTable, attachPartition + "; CREATE TABLE d2 PARTITION OF d FOR VALUES IN (2); INSERT INTO d VALUES (2)", ""}, true},
+		{heartbeatCase{plain, "ALTER TABLE d ADD x int DEFAULT 1", "with a default"}, true},
+		{heartbeatCase{plain, "ALTER TABLE d ALTER id TYPE int USING id + 1", "rewritten"}, false},
+		{heartbeatCase{plain, "ALTER TABLE d DROP state, ADD state int", "may have given the name"}, true},
+		{heartbeatCase{plain, "ALTER TYPE state RENAME VALUE 'a' TO 'c'", "added or renamed"}, false},
+		{heartbeatCase{createTable + publishAll, "DROP TABLE d;" + createTable, "was replaced"}, false},
+		{heartbeatCase{createTable + "CREATE PUBLICATION dbz_publication", "ALTER PUBLICATION dbz_publication ADD TABLE d", "has joined"}, false},
+		{heartbeatCase{plain, "ALTER PUBLICATION dbz_publication SET (publish = 'insert, update, delete, truncate')", "publication was altered"}, false},
+		{heartbeatCase{withOtherTable + insertRow, attachPartition, "may have rows"}, false},
+		{heartbeatCase{filled, "TRUNCATE d1", "truncated"}, false},
+	} {
+		f := h.reset(test.setup)
+		if test.selectsAll {
+			f = newCatalogFixture(t)
+			f.positions.ColumnsByTopic = map[string][]string{"d": {"id", "state", "color"}}
 		}
+		f.positions.Catalog.SnapshotXID = h.assignXID()
+		h.execute(test.change)
+		assertStop(t, test.expected, h.addHeartbeat(f), test.change)
 	}
 }
 
-// K1722. This test is expected to fail, and is skipped if it does.
-func TestEmptyPartitionThatIsAttachedOrDroppedStopsNothing(t *testing.T) {
-	runChange := startHeartbeats(t)
-	err := errors.Join(
-		runChange(createPartitioned+"CREATE TABLE d1 (LIKE d);"+publishAll, "ALTER TABLE d ATTACH PARTITION d1 DEFAULT"),
-		runChange(createPartitioned+"CREATE TABLE d1 PARTITION OF d DEFAULT;"+publishAll, "DROP TABLE d1"))
-	if err != nil {
-		require.ErrorContains(t, err, "gained or lost a partition")
-		t.Skipf("expected failure: %v", err)
-	}
-}
-
-// K1783. This test is expected to fail, and is skipped if it does.
-func TestChangeOfWhatNoHeartbeatHasListedStopsCapture(t *testing.T) {
-	runChange := startHeartbeats(t)
-	labelErr := runChange(createTable+publishAll, "ALTER TYPE state ADD VALUE 'c'\nINSERT INTO d VALUES (1, 'c')\nALTER TYPE state RENAME VALUE 'c' TO 'd'")
-	partitionErr := runChange(createPartitioned+publishOne, "CREATE TABLE d1 (LIKE d); INSERT INTO d1 VALUES (1); ALTER TABLE d ATTACH PARTITION d1 DEFAULT")
-	if labelErr == nil || partitionErr == nil {
-		t.Skipf("expected failure: the stop for the label is %v, and for the partition %v", labelErr, partitionErr)
-	}
-}
-
-// K1784. This test is expected to fail, and is skipped if it does.
-func TestUndoneDDLWithoutARowVersionStopsCapture(t *testing.T) {
-	runChange := startHeartbeats(t)
+// K1784. This test is expected to fail, and is skipped if it does. Each statement leaves the catalog and the records of a
+// harmless one.
+func TestUndoneDDLWithoutATraceStopsCapture(t *testing.T) {
+	h := startHeartbeats(t)
 	var unnoticed []string
 	for _, test := range []struct{ setup, change string }{
-		{createTable, "ALTER SCHEMA public RENAME TO s; INSERT INTO s.d VALUES (1); ALTER SCHEMA s RENAME TO public"},
 		{createTable, "ALTER TABLE d SET UNLOGGED; INSERT INTO d VALUES (1); ALTER TABLE d SET LOGGED"},
-		{createTable, "ALTER TABLE d RENAME TO x; INSERT INTO x VALUES (1); ALTER TABLE x RENAME TO d; ALTER TABLE d OWNER TO connector"},
 		{createPartitioned, "CREATE TABLE d1 PARTITION OF d DEFAULT; INSERT INTO d VALUES (1); DROP TABLE d1"},
 	} {
-		if runChange(test.setup+publishAll, test.change) == nil {
+		f, err := h.runChange(test.setup+publishAll, test.change)
+		if err == nil && f.checkChange(0, &change{isInsert: true}) == nil {
 			unnoticed = append(unnoticed, test.change)
 		}
 	}

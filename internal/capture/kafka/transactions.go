@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"time"
@@ -23,8 +24,10 @@ type sourcePositions struct {
 	// Unended has, in order, the id of each transaction whose BEGIN has been consumed, and not its END.
 	Unended []string `json:"unended,omitzero"`
 	// ColumnsByTopic has the columns of the last row of each table whose mapping selects all.
-	ColumnsByTopic map[string][]string `json:"columns,omitzero"`
-	Catalog        catalogState        `json:"catalog,omitzero"`
+	ColumnsByTopic map[string][]string `json:"-"`
+	// ColumnDigestByTopic is what a checkpoint has of them.
+	ColumnDigestByTopic map[string]uint32 `json:"column_digests,omitzero"`
+	Catalog             catalogState      `json:"catalog,omitzero"`
 }
 
 // transactionSequencer makes a unit of each transaction of Debezium's source, and of each snapshot with the
@@ -143,7 +146,7 @@ func (s *transactionSequencer) advance() step {
 	if !s.isVerified(end) {
 		return step{kind: waitStep}
 	}
-	if err := s.positions.Catalog.checkNewPartitions(end); err != nil {
+	if err := s.checkEnd(end); err != nil {
 		return step{kind: stopStep, err: err}
 	}
 	s.releaseSnapshot()
@@ -361,10 +364,13 @@ func (s *transactionSequencer) takeNextChange(end *change) step {
 			if isNew && s.assembler.versions == nil {
 				err = s.checkColumns(p.topic, head)
 			}
+			if isNew && err == nil {
+				err = s.checkChange(tableIndex, head)
+			}
 			if err != nil {
 				return step{kind: stopStep, err: fmt.Errorf("%s: %w", p.describeHead(), err)}
 			}
-			if head.needsFullIdentity && s.positions.Catalog.hasFullIdentity(p.topic.name, head.logPosition) {
+			if head.needsFullIdentity && s.hasFullIdentity(tableIndex) {
 				head.err = nil
 			}
 			if p.pop(); isNew {
@@ -389,11 +395,32 @@ func (s *transactionSequencer) checkColumns(t *topic, row *change) error {
 				"generated%s", name, missingColumnCause, snapshotRemedy)
 		}
 	}
-	columnsByTopic := map[string][]string{}
-	maps.Copy(columnsByTopic, s.positions.ColumnsByTopic)
-	columnsByTopic[t.name] = row.columns
-	s.positions.ColumnsByTopic = columnsByTopic
+	// A new column is the last one.
+	digests := hashPrefixes(row.columns)
+	saved, isSaved := s.positions.ColumnDigestByTopic[t.name]
+	if isSaved && previous == nil && row.kind != snapshotKind && !slices.Contains(digests, saved) {
+		return fmt.Errorf("the row lacks a column that earlier rows had, or has another one before it; %s; list the mapping's "+
+			"columns if it is generated%s", missingColumnCause, snapshotRemedy)
+	}
+	s.positions.ColumnsByTopic = cloneWithEntry(s.positions.ColumnsByTopic, t.name, row.columns)
+	s.positions.ColumnDigestByTopic = cloneWithEntry(s.positions.ColumnDigestByTopic, t.name, digests[len(row.columns)])
 	return nil
+}
+
+// hashPrefixes returns the digest of each prefix of names, by its length.
+func hashPrefixes(names []string) []uint32 {
+	digests := make([]uint32, len(names)+1)
+	for index, name := range names {
+		digests[index+1] = crc32.Update(digests[index], crc32.IEEETable, []byte(name+"\x00"))
+	}
+	return digests
+}
+
+func cloneWithEntry[V any](original map[string]V, key string, value V) map[string]V {
+	cloned := make(map[string]V, len(original)+1)
+	maps.Copy(cloned, original)
+	cloned[key] = value
+	return cloned
 }
 
 // maxClockLead is how far the database's clock may be ahead of this process's. Only the part of a lead that exceeds the

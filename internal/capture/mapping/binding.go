@@ -38,6 +38,11 @@ type boundItem struct {
 	// cells has one cell for each of groupColumns. Those of the fields hold the last row, and the others are missing.
 	groupColumns []*genpinv1.Column
 	cells        []row.Cell
+	reservations
+}
+
+// reservations are what ReserveKeys sets in a mapping.
+type reservations struct {
 	// reservedKeys is nil if no other mapping has priority for some of the item's keys.
 	reservedKeys *KeyMatcher
 	// reservedNodes has, for each template that refers to an entity, the reservedKeys of the node mapping with that template.
@@ -344,7 +349,11 @@ func findFeatureColumn(group *schema.Group, name string) int {
 
 // SetSchema sets the cluster's schema, which must include the result of ExtendSchema.
 func (b *Binding) SetSchema(clusterSchema *genpinv1.Schema) {
-	b.schemaIndex = schema.NewIndex(clusterSchema)
+	b.setSchemaIndex(schema.NewIndex(clusterSchema))
+}
+
+func (b *Binding) setSchemaIndex(clusterSchema *schema.Index) {
+	b.schemaIndex = clusterSchema
 	for _, item := range b.items {
 		if item.kind != featureKind {
 			continue

@@ -13,6 +13,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/capture/mapping"
 	"github.com/bilmora/genpin/internal/capture/postgres/pgtext"
+	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/values"
 	"github.com/bilmora/genpin/internal/values/valuestest"
 )
@@ -212,7 +213,7 @@ func TestRecordWithAWidenedFloatIsNotRounded(t *testing.T) {
 		{Name: "g", Columns: []*genpinv1.Column{{Name: "value", Type: genpinv1.ColumnType_COLUMN_TYPE_FLOAT32}}},
 	}}
 	columns := []mapping.Column{{Name: "id"}, {Name: "value", Type: mapping.Type{Kind: mapping.Float64}}}
-	binding, err := mapping.BindRecords(file.Tables[0], columns, current, ignoreInvalidValue)
+	binding, err := mapping.BindRecords(file.Tables[0], columns, schema.NewIndex(current), ignoreInvalidValue)
 	require.NoError(t, err)
 	binding.SetSchema(current)
 	for text, isExact := range map[string]bool{"1234567.89": false, "1e-60": false, "0.1": true, "0.10000000149011612": true} {

@@ -18,10 +18,25 @@ import (
 //   - SetKind gives a column the kind of the current row's value.
 //   - AppendEvents also puts the items that an update leaves unchanged, which removes their marks. Its digest is 0.
 func BindRecords(
-	table *Table, columns []Column, clusterSchema *genpinv1.Schema, onInvalid func(outcome string, cause error),
+	table *Table, columns []Column, clusterSchema *schema.Index, onInvalid func(outcome string, cause error),
 ) (*Binding, error) {
-	b := &Binding{Table: table, onInvalid: onInvalid, columns: columns, recordSchema: schema.NewIndex(clusterSchema)}
+	b := &Binding{Table: table, onInvalid: onInvalid, columns: columns, recordSchema: clusterSchema}
 	return b.bindItems()
+}
+
+// Rebind returns a binding of the same table that is ready for AppendEvents, and has the key reservations of b, a result of
+// BindRecords. clusterSchema must have each feature that columns give.
+func (b *Binding) Rebind(columns []Column, clusterSchema *schema.Index) (*Binding, error) {
+	rebound, err := BindRecords(b.Table, columns, clusterSchema, b.onInvalid)
+	if err != nil {
+		return nil, err
+	}
+	rebound.setSchemaIndex(clusterSchema)
+	for index, item := range rebound.items {
+		// The key spaces of records do not depend on their columns.
+		item.reservations = b.items[index].reservations
+	}
+	return rebound, nil
 }
 
 func (b *Binding) isForRecords() bool { return b.recordSchema != nil }

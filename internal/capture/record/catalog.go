@@ -36,11 +36,13 @@ type Catalog struct {
 	reporter Reporter
 	// firstRows reports the missing columns of each table once.
 	firstRows []sync.Once
+	// prototypes has a binding of each table with its key reservations. It converts no row.
+	prototypes []*mapping.Binding
 
 	mutex sync.Mutex
 	// columns has those of each table. Its slices are replaced, never changed.
 	columns       [][]mapping.Column
-	clusterSchema *genpinv1.Schema
+	clusterSchema *schema.Index
 }
 
 // NewCatalog returns a catalog with the columns that file names, and extends the cluster's schema for them.
@@ -52,7 +54,17 @@ func NewCatalog(ctx context.Context, file *mapping.File, cluster Cluster, report
 			columns[index] = append(columns[index], mapping.Column{Name: name, Type: mapping.Type{Kind: mapping.Untyped}})
 		}
 	}
-	return c, c.setColumnsLocked(ctx, columns)
+	if err := c.setColumnsLocked(ctx, columns); err != nil {
+		return nil, err
+	}
+	for index, table := range file.Tables {
+		prototype, err := mapping.BindRecords(table, columns[index], c.clusterSchema, reporter.OnInvalid)
+		if err != nil {
+			return nil, err
+		}
+		c.prototypes = append(c.prototypes, prototype)
+	}
+	return c, mapping.ReserveKeys(c.prototypes)
 }
 
 // addColumns adds the columns of a table that are new, and sets the kinds of those that were Untyped.
@@ -106,8 +118,12 @@ func (c *Catalog) setColumnsLocked(ctx context.Context, columns [][]mapping.Colu
 		return err
 	}
 	extended := current
+	isSchemaKnown := c.clusterSchema != nil && c.clusterSchema.Schema.Version == current.Version
 	for index, table := range c.file.Tables {
-		binding, err := mapping.BindRecords(table, columns[index], extended, nil)
+		if isSchemaKnown && slices.Equal(columns[index], c.columns[index]) {
+			continue
+		}
+		binding, err := mapping.BindRecords(table, columns[index], schema.NewIndex(extended), nil)
 		if err != nil {
 			return err
 		}
@@ -121,7 +137,7 @@ func (c *Catalog) setColumnsLocked(ctx context.Context, columns [][]mapping.Colu
 		}
 	}
 	c.columns = columns
-	c.clusterSchema = extended
+	c.clusterSchema = schema.NewIndex(extended)
 	return nil
 }
 
@@ -129,21 +145,14 @@ func (c *Catalog) setColumnsLocked(ctx context.Context, columns [][]mapping.Colu
 func (c *Catalog) GetSchemaVersion() uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.clusterSchema.Version
+	return c.clusterSchema.Schema.Version
 }
 
-// bindTables returns new bindings, and the columns that they were made for.
-func (c *Catalog) bindTables() ([]*mapping.Binding, [][]mapping.Column, error) {
+// bindTable returns a new binding of the table at index, and the columns that it was made for.
+func (c *Catalog) bindTable(index int) (*mapping.Binding, []mapping.Column, error) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	var bindings []*mapping.Binding
-	for index, table := range c.file.Tables {
-		binding, err := mapping.BindRecords(table, slices.Clone(c.columns[index]), c.clusterSchema, c.reporter.OnInvalid)
-		if err != nil {
-			return nil, nil, err
-		}
-		binding.SetSchema(c.clusterSchema)
-		bindings = append(bindings, binding)
-	}
-	return bindings, c.columns, mapping.ReserveKeys(bindings)
+	columns, clusterSchema := c.columns[index], c.clusterSchema
+	c.mutex.Unlock()
+	binding, err := c.prototypes[index].Rebind(slices.Clone(columns), clusterSchema)
+	return binding, columns, err
 }

@@ -13,6 +13,8 @@ type Mapper struct {
 	catalog *Catalog
 	// Tables has an element for each table of the mapping file.
 	Tables []*Table
+	// additionCount counts the additions of columns. Each can give another table's feature group a column too.
+	additionCount int
 }
 
 // Table converts the objects of one table.
@@ -29,6 +31,8 @@ type Table struct {
 	layout       []fieldLayout
 	layoutSchema *Schema
 	hasSeenRow   bool
+	// additionCount is the mapper's as of Binding.
+	additionCount int
 	// fieldNames is the last result of ListFieldNames.
 	fieldNames []string
 }
@@ -45,21 +49,20 @@ func (c *Catalog) NewMapper() (*Mapper, error) {
 	m := &Mapper{catalog: c}
 	for index, table := range c.file.Tables {
 		m.Tables = append(m.Tables, &Table{Named: table.ListNamedColumns(), mapper: m, index: index})
+		if err := m.Tables[index].bindColumns(); err != nil {
+			return nil, err
+		}
 	}
-	return m, m.bindTables()
+	return m, nil
 }
 
-func (m *Mapper) bindTables() error {
-	bindings, columns, err := m.catalog.bindTables()
+func (t *Table) bindColumns() error {
+	binding, columns, err := t.mapper.catalog.bindTable(t.index)
 	if err != nil {
 		return err
 	}
-	for index, table := range m.Tables {
-		table.Binding = bindings[index]
-		table.columns = columns[index]
-		table.indexByName = indexColumns(columns[index])
-		table.layout = nil
-	}
+	t.Binding, t.columns, t.indexByName, t.layout = binding, columns, indexColumns(columns), nil
+	t.additionCount = t.mapper.additionCount
 	return nil
 }
 
@@ -94,6 +97,11 @@ func (t *Table) Prepare(ctx context.Context, object, key Object) error {
 		t.hasSeenRow = true
 		t.mapper.catalog.firstRows[t.index].Do(func() { t.reportMissingColumns(object) })
 	}
+	if t.additionCount != t.mapper.additionCount {
+		if err := t.bindColumns(); err != nil {
+			return err
+		}
+	}
 	var additions []mapping.Column
 	addColumn := func(columnIndex int, field Field, schema *Schema) {
 		kind := getKind(field.Value, schema)
@@ -118,7 +126,8 @@ func (t *Table) Prepare(ctx context.Context, object, key Object) error {
 	if err := t.mapper.catalog.addColumns(ctx, t.index, additions); err != nil {
 		return err
 	}
-	return t.mapper.bindTables()
+	t.mapper.additionCount++
+	return t.bindColumns()
 }
 
 // lacksType reports whether the mappings use a field and its column, which may be -1, has no type yet.

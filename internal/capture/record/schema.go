@@ -40,6 +40,8 @@ type Schema struct {
 	element *Schema
 	// defaults has the JSON of the default of each field of a struct that has one.
 	defaults map[string]string
+	// isOptional has the fields of a struct that Kafka Connect's JSON declares optional.
+	isOptional map[string]bool
 	// hasNestedConversion is true if a field or an element, at any depth, has a converter.
 	hasNestedConversion bool
 	// lacksPlaceholder is true for an array or a struct, which Debezium can send as null when its value is unavailable.
@@ -58,6 +60,9 @@ func (s *Schema) GetField(name string) *Schema {
 func (s *Schema) HasDefaultValue(field Field) bool {
 	return s != nil && s.defaults[string(field.Name)] == string(field.Value)
 }
+
+// IsOptional reports whether s, which may be nil, shows that field can be null.
+func (s *Schema) IsOptional(field Field) bool { return s != nil && s.isOptional[string(field.Name)] }
 
 // LacksPlaceholder reports whether Debezium can send null for an unavailable value of this type. A nil s may be any type.
 func (s *Schema) LacksPlaceholder() bool { return s == nil || s.lacksPlaceholder }
@@ -105,6 +110,7 @@ type connectSchema struct {
 	Type       string            `json:"type"`
 	Name       string            `json:"name"`
 	Field      string            `json:"field"`
+	Optional   bool              `json:"optional"`
 	Default    jsontext.Value    `json:"default"`
 	Parameters map[string]string `json:"parameters"`
 	Fields     []connectSchema   `json:"fields"`
@@ -132,9 +138,11 @@ func (c *connectSchema) toSchema() *Schema {
 	switch c.Type {
 	case "struct":
 		converted := newStructSchema()
+		converted.isOptional = map[string]bool{}
 		for index := range c.Fields {
 			converted.addField(c.Fields[index].Field, c.Fields[index].toSchema())
 			converted.defaults[c.Fields[index].Field] = string(c.Fields[index].Default)
+			converted.isOptional[c.Fields[index].Field] = c.Fields[index].Optional
 		}
 		return converted
 	case "array":
