@@ -30,7 +30,7 @@ One case stops instead of continuing: the first run wrote its END but lost a cha
 | An event trigger that emits a message | Exact and immediate, but needs a superuser, and its absence leaves no trace. |
 | `pg_publication_tables` in the heartbeat | Not tried: it opens each table, so a long `ALTER TABLE` would block the connector. |
 | Every column in the heartbeat | 1,000 tables would approach Kafka's limit of 1 MB for a record. |
-| **One line of `pg_class` for each table in the heartbeat** | Chosen. The checkpoint keeps sums over each mapped table and its partitions. |
+| **One line of `pg_class` for each table in the heartbeat** | Chosen. The checkpoint first kept sums over each mapped table, and [now the record's offset](kafka-catalogs.md). |
 
 A heartbeat reads the catalog before it commits, so it vouches only for the commits up to the previous heartbeat.
 

@@ -47,6 +47,35 @@ func testDeposedLeader(_ *testing.T, f *fixture) {
 	f.waitUntilFresh()
 }
 
+// K1830: a new leader's end offset proves nothing until it has shown that it has the applied records.
+func testNewLeader(t *testing.T, f *fixture) {
+	var isAnswering atomic.Bool
+	var epochEnd atomic.Int64
+	f.broker.ControlKey(kmsg.OffsetForLeaderEpoch.Int16(), func(request kmsg.Request) (kmsg.Response, error, bool) {
+		f.broker.KeepControl()
+		part := kmsg.OffsetForLeaderEpochResponseTopicPartition{EndOffset: epochEnd.Load()}
+		if !isAnswering.Load() {
+			part.ErrorCode = kerr.KafkaStorageError.Code
+		}
+		response := request.ResponseKind().(*kmsg.OffsetForLeaderEpochResponse)
+		response.Topics = []kmsg.OffsetForLeaderEpochResponseTopic{
+			{Topic: "usage", Partitions: []kmsg.OffsetForLeaderEpochResponseTopicPartition{part}},
+		}
+		return response, nil, true
+	})
+	electLeader := func() { require.NoError(t, f.broker.MoveTopicPartition("usage", 0, 1-f.broker.LeaderFor("usage", 0))) }
+	epochEnd.Store(f.produce("1", `{"minutes": 1}`) + 1)
+	capture := f.start("max_source_lag: 1s"+usageMapping, nil)
+	f.requireFeatures("1", map[string]any{"minutes": 1.0})
+	electLeader()
+	f.waitForLag("with its new leader")
+	isAnswering.Store(true)
+	f.waitUntilFresh()
+	epochEnd.Store(0)
+	electLeader()
+	capture.waitForOutput(t, "was truncated to offset 0")
+}
+
 func testUnrelatedBroker(t *testing.T, f *fixture) {
 	for partition := range int32(2) {
 		require.NoError(t, f.broker.MoveTopicPartition("usage", partition, 0))

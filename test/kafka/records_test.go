@@ -42,6 +42,7 @@ func TestRecords(t *testing.T) {
 		"missing_metadata":       testMissingMetadata,
 		"stop_and_snapshot":      testStopAndSnapshot,
 		"catalog_after_restart":  testCatalogAfterRestart,
+		"new_leader":             testNewLeader,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

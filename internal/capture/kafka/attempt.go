@@ -43,9 +43,9 @@ type attempt struct {
 	barrierTime     time.Time
 	barrierRequests chan struct{}
 	gapCandidates   chan []gap
-	// pendingMarkers are the barriers whose markers are not proven yet, in order. provenMarker is not reported yet, or 0.
+	// pendingMarkers are the barriers whose markers are not proven yet, in order. The marker of proven is not reported yet.
 	pendingMarkers []*barrier
-	provenMarker   uint64
+	proven         *barrier
 
 	sequencer sequencer
 	// transactions is the sequencer if there is a transaction topic, and else nil.
@@ -84,7 +84,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 	scans := make(chan logScan)
 	a.barrierRequests = make(chan struct{}, 1)
 	a.gapCandidates = make(chan []gap, 1)
-	source := &fetcher{client: a.client, topicNames: lister.names, unconverted: unconverted, ordered: ordered}
+	source := &fetcher{client: a.client, topicNames: lister.names, unconverted: unconverted, ordered: ordered, converter: converters[0]}
 	for _, t := range a.topics {
 		source.hasRecords = append(source.hasRecords, t.hasEvents)
 	}
@@ -93,7 +93,7 @@ func (a *attempt) run(ctx context.Context) (err error) {
 		defer close(unconverted)
 		return source.run(ctx)
 	})
-	for _, c := range converters {
+	for _, c := range converters[1:] {
 		group.Go(func() error {
 			for fetched := range unconverted {
 				fetched.err = c.convertChunk(ctx, fetched)
@@ -193,7 +193,8 @@ func (a *attempt) createConverters(ctx context.Context) (converters []*converter
 		}
 		a.catalog = catalog
 	}
-	converters = make([]*converter, min(runtime.GOMAXPROCS(0), maxConverterCount))
+	// The first is the fetcher's.
+	converters = make([]*converter, 1+min(runtime.GOMAXPROCS(0), maxConverterCount))
 	for index := range converters {
 		if converters[index], err = newConverter(a.Mapping, a.catalog, a.registry, a.skippedRanges); err != nil {
 			return nil, err
@@ -259,7 +260,7 @@ func (a *attempt) applyChanges(
 		if err == nil {
 			err = a.runSequencer(ctx)
 		}
-		if err != nil || len(chunks) == 0 || a.provenMarker != 0 {
+		if err != nil || len(chunks) == 0 || a.proven != nil {
 			if submitErr := a.submitProgress(ctx); err == nil {
 				err = submitErr
 			}
@@ -281,7 +282,7 @@ func (a *attempt) queueChunk(ctx context.Context, fetched *chunk) error {
 	}
 	p := t.partitions[fetched.partitionIndex]
 	if offset := p.findGap(fetched.changes); offset >= 0 {
-		if err := a.acceptGap(p, offset); err != nil {
+		if err := a.acceptGap(p, offset, fetched.stableOffset); err != nil {
 			return err
 		}
 	}
@@ -394,7 +395,7 @@ func (a *attempt) commitUnit(ctx context.Context) error {
 		a.positions = a.transactions.positions
 	}
 	a.proveMarkers()
-	if err := a.batch.endUnit(ctx); err != nil || a.provenMarker == 0 {
+	if err := a.batch.endUnit(ctx); err != nil || a.proven == nil {
 		return err
 	}
 	// The next unit may be staged, and no marker can be reported then.
@@ -405,7 +406,7 @@ func (a *attempt) commitUnit(ctx context.Context) error {
 func (a *attempt) proveMarkers() {
 	for len(a.pendingMarkers) > 0 && a.sequencer.isProven(a.pendingMarkers[0]) {
 		proven := a.pendingMarkers[0]
-		a.provenMarker = proven.marker
+		a.proven = proven
 		for index, retention := range proven.retentions {
 			t := a.topics[index]
 			t.settleOffsets(proven.topics[index].earlierOffsets)
@@ -418,7 +419,7 @@ func (a *attempt) proveMarkers() {
 
 // submitProgress submits the whole units, and then reports the marker that they prove.
 func (a *attempt) submitProgress(ctx context.Context) error {
-	canReport := a.provenMarker != 0 && !a.batch.isStreaming
+	canReport := a.proven != nil && !a.batch.isStreaming
 	// Even without records, the checkpoint gets the topics' ids and offsets, so that a later loss is noticed.
 	if canReport && !slices.Equal(a.batch.writer.GetCheckpoint(), a.batch.encodeCheckpoint()) {
 		a.batch.hasWholeUnit = true
@@ -426,10 +427,20 @@ func (a *attempt) submitProgress(ctx context.Context) error {
 	if err := a.batch.submitWholeUnits(ctx); err != nil || !canReport {
 		return err
 	}
-	if err := a.ReportProgress(ctx, a.provenMarker); err != nil {
+	proven := a.proven
+	a.proven = nil
+	// With transactions, only a new END proves a marker, and the counts show every loss before it.
+	if a.transactions == nil {
+		if err := a.confirmPositions(ctx, proven); isTransient(err) {
+			a.SetStatus("reconnecting: " + err.Error())
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	if err := a.ReportProgress(ctx, proven.marker); err != nil {
 		return err
 	}
-	a.provenMarker = 0
 	if len(a.pendingMarkers) == 0 || a.barrierTime.Sub(a.pendingMarkers[0].time) < statusDelay {
 		a.SetStatus("")
 	}

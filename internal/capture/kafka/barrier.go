@@ -38,6 +38,8 @@ type barrier struct {
 // listedTopic has no offsets if the topic does not exist.
 type listedTopic struct {
 	id [16]byte
+	// leaders has an element for each partition, in any order. Those leaders have listed the offsets.
+	leaders []kmsg.MetadataResponseTopicPartition
 	// endOffsets are the high watermarks. A committed record can be above the last stable offset, behind another
 	// producer's open transaction.
 	endOffsets []int64
@@ -168,7 +170,7 @@ func (l *barrierLister) describeTopics(ctx context.Context, b *barrier) ([]int, 
 				return nil, fmt.Errorf("describe topic %s, partition %d: %w", name, part.Partition, kerr.LeaderNotAvailable)
 			}
 		}
-		b.topics[index].id = described.TopicID
+		b.topics[index].id, b.topics[index].leaders = described.TopicID, described.Partitions
 		counts[index] = len(described.Partitions)
 		l.layout[index] = described.Partitions
 	}

@@ -3,6 +3,7 @@ package kafka
 import (
 	"crypto/sha256"
 	"encoding/base64"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -77,6 +78,16 @@ func (t *catalogTable) listUsedNames() (names []columnName) {
 		}
 	}
 	return names
+}
+
+// hasUnchangedColumn reports whether a column that is not dropped has the same catalog row in previous.
+func (t *catalogTable) hasUnchangedColumn(previous *catalogTable) bool {
+	for index, column := range t.columns[:min(len(t.columns), len(previous.columns))] {
+		if column == previous.columns[index] && column.Hash != hashName(fmt.Sprintf("........pg.dropped.%d........", column.Number)) {
+			return true
+		}
+	}
+	return false
 }
 
 // listLabels returns those of the enum of each used column.

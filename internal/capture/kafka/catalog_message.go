@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"bytes"
 	"context"
 	"encoding/base64"
 	"encoding/hex"
@@ -83,7 +84,7 @@ type relation struct {
 
 	// attachVersion is that of its row of pg_inherits, or 0.
 	attachVersion uint64
-	// rowType is its row of pg_type, which changes only with the table's name, schema and owner.
+	// rowType is the array type of its row type, which has no privileges, and changes only with the table's name, schema and owner.
 	rowType                     rowVersion
 	classVersion, schemaVersion uint64
 	// indexVersion is that of its oldest index, which each rewrite updates, or else classVersion.
@@ -167,8 +168,25 @@ type catalogMessage struct {
 	LabelsByEnum       map[uint64][]enumLabel `json:"enum_labels"`
 }
 
-// parseCatalog returns nil unless content is a catalogMessage.
+// parseCatalog returns nil unless content is a catalogMessage. Most differ from the previous one only in their first field,
+// and share the rest, which takes several times the record's memory.
 func (c *converter) parseCatalog(content []byte) *sourceCatalog {
+	firstField, rest, _ := bytes.Cut(content, []byte(","))
+	slotText, isSlotFirst := bytes.CutPrefix(firstField, []byte(`{"slot" : `))
+	if !isSlotFirst {
+		return c.parseWholeCatalog(content)
+	}
+	if c.catalog == nil || !bytes.Equal(rest, c.catalogText) {
+		if c.catalog, c.catalogText = c.parseWholeCatalog(content), rest; c.catalog == nil {
+			return nil
+		}
+	}
+	shared := *c.catalog
+	shared.slotPosition = parseCount(slotText)
+	return &shared
+}
+
+func (c *converter) parseWholeCatalog(content []byte) *sourceCatalog {
 	var message catalogMessage
 	if json.Unmarshal(content, &message) != nil {
 		return nil

@@ -77,7 +77,12 @@ func (c *tableComparison) compareTable(index int) error {
 	case root.fileID != oldRoot.fileID && isRewrittenByAlter(oldRoot, root):
 		return errRewritten
 	}
-	c.checks.MayHaveHadOtherName = root.rowType.xmin != oldRoot.rowType.xmin
+	// ATTACH PARTITION and DETACH PARTITION update the table and each of its columns.
+	mayHaveBeenAttached := c.after.publishesViaRoot && root.classVersion != oldRoot.classVersion && !after.hasUnchangedColumn(before)
+	if mayHaveBeenAttached && (root.entryVersion == 0 || c.before.publishesPartitionedTable(root) || c.after.publishesPartitionedTable(root)) {
+		return newDDLError("may have been a partition for a time, whose changes go to the topic of its partitioned table")
+	}
+	c.checks.MayHaveHadOtherName = root.rowType.xmin != oldRoot.rowType.xmin || mayHaveBeenAttached
 	c.checks.MayHaveHadOtherSchema = root.schemaVersion != oldRoot.schemaVersion
 	if err := c.comparePartitions(before, after); err != nil {
 		return err
@@ -96,6 +101,16 @@ func (c *tableComparison) compareTable(index int) error {
 		}
 	}
 	return c.compareColumns(before, after)
+}
+
+// publishesPartitionedTable reports whether the publication has another partitioned table than excluded.
+func (c *sourceCatalog) publishesPartitionedTable(excluded *relation) bool {
+	for _, r := range c.relationByID {
+		if r.kind == partitionedKind && r.id != excluded.id && len(r.publicationEntries) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // isRewrittenByAlter tells the rewrite of ALTER TABLE from that of VACUUM FULL or CLUSTER. Those keep the TOAST table, and

@@ -31,6 +31,9 @@ type converter struct {
 	events []*genpinv1.Event
 	// writeKeys is shared in the same way.
 	writeKeys []uint64
+	// catalog is the last one that was parsed, or nil. catalogText is its message after the slot's position.
+	catalog     *sourceCatalog
+	catalogText []byte
 }
 
 // refusalError says that a record shows a source which the mapping cannot reflect. Unlike a record.InvalidError, it
@@ -87,6 +90,18 @@ func (c *converter) convertChunk(ctx context.Context, fetched *chunk) error {
 		return err
 	}
 	return nil
+}
+
+// prepareFirstRecords adds the columns of the first records among chunks at once, which is only faster than their conversion.
+// That reports every error.
+func (c *converter) prepareFirstRecords(ctx context.Context, chunks []*chunk) {
+	_ = c.mapper.PrepareTogether(ctx, func() {
+		for _, fetched := range chunks {
+			if first := fetched.firstRecord; first != nil && fetched.topicIndex < len(c.file.Tables) {
+				_ = c.convertChunk(ctx, &chunk{topicIndex: fetched.topicIndex, records: []*kgo.Record{first}, firstRecord: first})
+			}
+		}
+	})
 }
 
 // digestSeeds are those of the hashes that one process compares.

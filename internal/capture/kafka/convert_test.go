@@ -334,6 +334,40 @@ func TestFirstRecordOfATableCostsTheSameAmongManyTables(t *testing.T) {
 	require.Less(t, countAllocations(100), 1.5*countAllocations(5))
 }
 
+// K1881
+func TestFirstRecordsOfOneFetchShareAnExtensionOfTheSchema(t *testing.T) {
+	file, err := mapping.Parse("mapping.yaml", []byte(`tables: [{topic: a, features: [{group: a, id: "a-{id}", columns: all}]},
+  {topic: b, features: [{group: b, id: "b-{id}", columns: all}]}, {topic: c, features: [{group: c, id: "c-{id}", columns: all}]}]`))
+	require.NoError(t, err)
+	cluster := &countingCluster{schemaHolder: schemaHolder{&genpinv1.Schema{}}}
+	catalog, err := record.NewCatalog(t.Context(), file, cluster, record.Reporter{OnInvalid: func(string, error) {}})
+	require.NoError(t, err)
+	c, err := newConverter(file, catalog, nil, nil)
+	require.NoError(t, err)
+	cluster.extensionCount = 0
+	var chunks []*chunk
+	for index, value := range []string{`{"id": 1, "fee": 2}`, `no JSON`, `{"id": 1, "plan": "s"}`} {
+		first := &kgo.Record{Value: []byte(value)}
+		chunks = append(chunks, &chunk{topicIndex: index, records: []*kgo.Record{first}, firstRecord: first})
+	}
+	c.prepareFirstRecords(t.Context(), chunks)
+	for index, fetched := range chunks {
+		require.NoError(t, c.convertChunk(t.Context(), fetched))
+		require.Equal(t, index == 1, fetched.changes[0].err != nil)
+	}
+	require.Equal(t, 1, cluster.extensionCount)
+}
+
+type countingCluster struct {
+	schemaHolder
+	extensionCount int
+}
+
+func (c *countingCluster) ExtendSchema(ctx context.Context, extended *genpinv1.Schema) (*genpinv1.Schema, error) {
+	c.extensionCount++
+	return c.schemaHolder.ExtendSchema(ctx, extended)
+}
+
 func TestKeyReservationOutlastsNewColumns(t *testing.T) {
 	c := newTestConverter(t, `tables: [{topic: a, nodes: [{type: a, id: "n-{id}", properties: all}]}, {topic: b, nodes: [{type: b, id: "n-b-{id}"}]}]`)
 	require.Equal(t, "PutNode", describeChange(t, c, "", `{"id": "1"}`))

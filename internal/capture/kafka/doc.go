@@ -24,7 +24,8 @@
 // is written while another partition has an unsettled write of it is marked. The checkpoint has the settled offsets, and
 // an attempt reads the records from there again before it applies any, so a restart changes nothing.
 //
-// A barrier proves a marker only if each leader has reached Kafka's controller since the marker's creation.
+// A barrier proves a marker only if each leader has reached Kafka's controller since the marker's creation. A leader that is
+// newer than a partition's last applied record must also show that it has that record.
 //
 // A missing offset may have been a tombstone. A tombstoneGuard decides whether that can have expired unread.
 //
@@ -58,7 +59,9 @@
 //
 // Debezium writes nothing for DDL. Each heartbeat therefore emits the catalog of tables as a logical message, and an END is
 // applied only once a catalog that was read after its commit shows the mapped tables unchanged. The message also has the
-// slot's position, which shows whether the connector has resumed where it stopped.
+// slot's position, which shows whether the connector has resumed where it stopped. Where two catalogs fit both harmless and
+// harmful DDL, the records of their interval decide (recordChecks). The checkpoint has only the last catalog's offset, from which an
+// attempt reads it again.
 //
 // An END proves a marker if it was written after the marker's barrier, and committed after the marker's creation. The
 // first condition needs no clock, and notices a connector that has stopped. The second notices one that is behind.

@@ -27,6 +27,8 @@ type chunk struct {
 	topicIndex     int
 	topicID        [16]byte
 	partitionIndex int32
+	// stableOffset is the partition's last stable offset when the records were fetched.
+	stableOffset int64
 	// records are recycled once they are converted. No change refers to their bytes.
 	records []*kgo.Record
 	// firstRecord is set in the chunk with the first record of a topic that has given no events yet.
@@ -61,6 +63,8 @@ type fetcher struct {
 	topicNames  []string
 	unconverted chan<- *chunk
 	ordered     chan<- *chunk
+	// converter only prepares the first records.
+	converter *converter
 	// hasRecords has an element for each topic.
 	hasRecords []bool
 }
@@ -71,10 +75,19 @@ func (f *fetcher) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		var chunks []*chunk
 		for _, fetch := range fetches {
 			for _, fetched := range fetch.Topics {
-				if err := f.sendChunks(ctx, fetched); err != nil {
-					return err
+				chunks = f.appendChunks(chunks, fetched)
+			}
+		}
+		f.converter.prepareFirstRecords(ctx, chunks)
+		for _, next := range chunks {
+			for _, queue := range []chan<- *chunk{f.ordered, f.unconverted} {
+				select {
+				case queue <- next:
+				case <-ctx.Done():
+					return ctx.Err()
 				}
 			}
 		}
@@ -93,29 +106,23 @@ func pollFetches(ctx context.Context, client *kgo.Client) (kgo.Fetches, error) {
 	return fetches, nil
 }
 
-func (f *fetcher) sendChunks(ctx context.Context, fetched kgo.FetchTopic) error {
+func (f *fetcher) appendChunks(chunks []*chunk, fetched kgo.FetchTopic) []*chunk {
 	topicIndex := slices.Index(f.topicNames, fetched.Topic)
 	for _, part := range fetched.Partitions {
 		for records := range slices.Chunk(part.Records, maxChunkRecordCount) {
 			next := &chunk{
 				topicIndex: topicIndex, topicID: fetched.TopicID, partitionIndex: part.Partition, records: records,
-				converted: make(chan struct{}),
+				stableOffset: getStableOffset(&part), converted: make(chan struct{}),
 			}
 			hasValue := func(source *kgo.Record) bool { return source.Value != nil && !source.Attrs.IsControl() }
 			if index := slices.IndexFunc(records, hasValue); index >= 0 && !f.hasRecords[topicIndex] {
 				f.hasRecords[topicIndex] = true
 				next.firstRecord = records[index]
 			}
-			for _, queue := range []chan<- *chunk{f.ordered, f.unconverted} {
-				select {
-				case queue <- next:
-				case <-ctx.Done():
-					return ctx.Err()
-				}
-			}
+			chunks = append(chunks, next)
 		}
 	}
-	return nil
+	return chunks
 }
 
 func describeFetchError(failure kgo.FetchError) error {

@@ -23,6 +23,8 @@ type gap struct {
 	start     int64
 	// end is start until a probe has found the gap.
 	end int64
+	// stableOffset is as in a chunk.
+	stableOffset int64
 }
 
 // listStalledPartitions returns an empty gap for each partition that needs a probe.
@@ -49,7 +51,7 @@ func (a *attempt) probeGaps(ctx context.Context, candidates <-chan []gap, found 
 			return ctx.Err()
 		}
 		for _, probed := range stalled {
-			if probed.end = a.findGapEnd(ctx, probed); probed.end > probed.start {
+			if probed.end, probed.stableOffset = a.findGapEnd(ctx, probed); probed.end > probed.start {
 				select {
 				case found <- probed:
 				case <-ctx.Done():
@@ -60,7 +62,7 @@ func (a *attempt) probeGaps(ctx context.Context, candidates <-chan []gap, found 
 }
 
 // findGapEnd returns the offset after the empty batches at probed.start. The fetcher reports any failure.
-func (a *attempt) findGapEnd(ctx context.Context, probed gap) int64 {
+func (a *attempt) findGapEnd(ctx context.Context, probed gap) (endOffset, stableOffset int64) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	name := probed.partition.topic.name
@@ -75,11 +77,11 @@ func (a *attempt) findGapEnd(ctx context.Context, probed gap) int64 {
 	}
 	leaderID, _, err := a.client.PartitionLeader(name, part.Partition)
 	if err != nil || leaderID < 0 {
-		return probed.start
+		return probed.start, 0
 	}
 	response, err := request.RequestWith(ctx, a.client.Broker(int(leaderID)))
 	if err != nil || len(response.Topics) != 1 || len(response.Topics[0].Partitions) != 1 {
-		return probed.start
+		return probed.start, 0
 	}
 	options := kgo.ProcessFetchPartitionOpts{
 		KeepControlRecords: true, Offset: probed.start, IsolationLevel: kgo.ReadCommitted(),
@@ -87,9 +89,17 @@ func (a *attempt) findGapEnd(ctx context.Context, probed gap) int64 {
 	}
 	fetched, end := kgo.ProcessFetchPartition(options, &response.Topics[0].Partitions[0], kgo.DefaultDecompressor(), nil)
 	if fetched.Err != nil || len(fetched.Records) > 0 {
-		return probed.start
+		return probed.start, 0
 	}
-	return end
+	return end, getStableOffset(&fetched)
+}
+
+// getStableOffset returns the end of the decided records as of fetched. Brokers before Kafka 0.11 give no last stable offset.
+func getStableOffset(fetched *kgo.FetchPartition) int64 {
+	if fetched.LastStableOffset < 0 {
+		return fetched.HighWatermark
+	}
+	return fetched.LastStableOffset
 }
 
 // queueGap queues a change without events, unless the partition has advanced since the probe.
@@ -99,7 +109,7 @@ func (a *attempt) queueGap(found gap) error {
 		return nil
 	}
 	if found.end > p.consumed.offset {
-		if err := a.acceptGap(p, max(found.start, p.consumed.offset)); err != nil {
+		if err := a.acceptGap(p, max(found.start, p.consumed.offset), found.stableOffset); err != nil {
 			return err
 		}
 	}
@@ -108,13 +118,13 @@ func (a *attempt) queueGap(found gap) error {
 
 // acceptGap returns an error if the missing record at offset may leave a previous value readable. With transactions,
 // the counts show every loss.
-func (a *attempt) acceptGap(p *partition, offset int64) error {
+func (a *attempt) acceptGap(p *partition, offset, stableOffset int64) error {
 	guard := &p.topic.tombstones
 	if a.transactions != nil || guard.Retention == unlimitedRetention {
 		return nil
 	}
-	// The record that has replaced the missing one may lie beyond the barriers so far.
-	a.pendingMarkers = nil
+	// A record that has replaced the missing one may lie beyond the barriers so far, but the log cleaner reads only stable ones.
+	p.replacementEnd = max(p.replacementEnd, stableOffset)
 	p.topic.compactedRecord = describeRecord(p.topic.name, p.index, offset)
 	return guard.checkGap(p.topic.compactedRecord, time.Now())
 }

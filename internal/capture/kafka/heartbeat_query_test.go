@@ -244,6 +244,20 @@ func TestUndoneUnloggedTableOrIdentityIndexStopsCapture(t *testing.T) {
 	})
 }
 
+// K1833, K1834
+func TestTableThatWasAPartitionForATimeStopsCapture(t *testing.T) {
+	const (
+		withParent      = createTable + "ALTER TABLE d DROP color; CREATE TABLE p (LIKE d) PARTITION BY LIST (id);"
+		attachAndDetach = "ALTER TABLE p ATTACH PARTITION d DEFAULT; ALTER TABLE p DETACH PARTITION d"
+	)
+	checkHeartbeatCases(t, []heartbeatCase{
+		{withParent + publishAll, attachAndDetach, "a partition for a time"},
+		{withParent + publishOne + "ALTER PUBLICATION dbz_publication ADD TABLE p", attachAndDetach, "a partition for a time"},
+		{withParent + publishOne, attachAndDetach, ""},
+		{withParent + publishAll, "GRANT SELECT, UPDATE (state) ON d TO connector; GRANT USAGE ON TYPE d TO connector", ""},
+	})
+}
+
 // K1722, K1783, K1784
 func TestRecordsShowWhatTheCatalogsLeaveOpen(t *testing.T) {
 	const (

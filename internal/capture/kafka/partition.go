@@ -40,11 +40,14 @@ type partition struct {
 	// consumed follows the last change that was applied or dropped, and committed the last of a whole unit.
 	consumed, committed position
 	fetchedOffset       int64
+	confirmed           confirmation
 	// settledOffset is at most consumed.offset. With independent records, each one below it is older than all that are
 	// not consumed, in any partition. An attempt starts to fetch there, to learn which items the others have written.
 	settledOffset int64
 	// endOffset is that of the latest barrier.
 	endOffset int64
+	// replacementEnd follows each record for which compaction may have removed one that this attempt has missed.
+	replacementEnd int64
 	// progressTime is that of the first barrier since the partition last advanced or was probed, or zero.
 	progressTime time.Time
 }

@@ -95,7 +95,14 @@ func (s *recordSequencer) findReadyPartition() *partition {
 	return nil
 }
 
-func (s *recordSequencer) isProven(b *barrier) bool { return s.loadEnd == nil && s.hasReached(b) }
+func (s *recordSequencer) isProven(b *barrier) bool {
+	for _, t := range s.topics {
+		if slices.ContainsFunc(t.partitions, func(p *partition) bool { return p.consumed.offset < p.replacementEnd }) {
+			return false
+		}
+	}
+	return s.loadEnd == nil && s.hasReached(b)
+}
 
 func (s *recordSequencer) hasReached(b *barrier) bool {
 	for index, t := range s.topics {

@@ -30,3 +30,18 @@ func TestOnlyGapsAfterTheConsumedOffsetAreFound(t *testing.T) {
 	require.Equal(t, int64(5), findGap(1, 3, 6))
 	require.Equal(t, int64(6), findGap(5, 7))
 }
+
+// K1831: an aborted transaction leaves the same gap as compaction, and each gap had discarded all pending markers.
+func TestGapDelaysMarkersOnlyUntilTheStableOffsetOfItsFetch(t *testing.T) {
+	compacted := &topic{tombstones: tombstoneGuard{ReadTime: time.Now().UnixMilli(), Retention: 1 << 40}}
+	compacted.addPartition(position{})
+	p, pending := compacted.partitions[0], &barrier{marker: 7, topics: []listedTopic{{endOffsets: []int64{3}}}}
+	a := &attempt{sequencer: &recordSequencer{topics: []*topic{compacted}}, pendingMarkers: []*barrier{pending}}
+	require.NoError(t, a.acceptGap(p, 1, 5))
+	p.consumed.offset = 4
+	a.proveMarkers()
+	require.Nil(t, a.proven)
+	p.consumed.offset = 5
+	a.proveMarkers()
+	require.Same(t, pending, a.proven)
+}

@@ -96,6 +96,11 @@ func (a *attempt) applyBarrier(b *barrier) error {
 			return err
 		}
 		for partitionIndex, p := range t.partitions {
+			// A position after a gap has no epoch that confirmPositions could check. Only a confirmed leader is believed.
+			isUnconfirmable := p.committed.leaderEpoch < 0 && b.marker != 0 && a.transactions == nil
+			if endOffset := listed.endOffsets[partitionIndex]; isUnconfirmable && endOffset < min(p.endOffset, p.committed.offset) {
+				return newTruncationError(p, endOffset)
+			}
 			p.endOffset = listed.endOffsets[partitionIndex]
 		}
 		if b.retentions != nil {

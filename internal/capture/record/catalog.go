@@ -67,11 +67,38 @@ func NewCatalog(ctx context.Context, file *mapping.File, cluster Cluster, report
 	return c, mapping.ReserveKeys(c.prototypes)
 }
 
-// addColumns adds the columns of a table that are new, and sets the kinds of those that were Untyped.
-func (c *Catalog) addColumns(ctx context.Context, tableIndex int, additions []mapping.Column) error {
+// addColumns adds the columns that are new, and sets the kinds of those that were Untyped. The keys are indexes of tables.
+func (c *Catalog) addColumns(ctx context.Context, additionsByTable map[int][]mapping.Column) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	columns := slices.Clone(c.columns[tableIndex])
+	extended := slices.Clone(c.columns)
+	hasChanged := false
+	for tableIndex, additions := range additionsByTable {
+		columns, err := mergeColumns(c.columns[tableIndex], additions)
+		if err != nil {
+			return err
+		}
+		if slices.Equal(columns, c.columns[tableIndex]) {
+			continue
+		}
+		if _, err := mapping.BindRecords(c.file.Tables[tableIndex], columns, c.clusterSchema, nil); err != nil {
+			return NewInvalidError("%v", err)
+		}
+		extended[tableIndex], hasChanged = columns, true
+	}
+	if !hasChanged {
+		return nil
+	}
+	err := c.setColumnsLocked(ctx, extended)
+	if apierror.GetReason(err) == apierror.LimitExceeded {
+		return NewInvalidError("the record's new fields do not fit the schema: %v", err)
+	}
+	return err
+}
+
+// mergeColumns leaves known unchanged.
+func mergeColumns(known, additions []mapping.Column) ([]mapping.Column, error) {
+	columns := slices.Clone(known)
 	indexByName := indexColumns(columns)
 	for _, addition := range additions {
 		index, isKnown := indexByName[addition.Name]
@@ -80,27 +107,15 @@ func (c *Catalog) addColumns(ctx context.Context, tableIndex int, additions []ma
 			columns[index] = addition
 		case isKnown:
 		case schema.CheckName("field", addition.Name) != nil:
-			return NewInvalidError("the name of a field must have 1 to %d bytes, without U+0000", limits.MaxNameBytes)
+			return nil, NewInvalidError("the name of a field must have 1 to %d bytes, without U+0000", limits.MaxNameBytes)
 		case len(columns) >= limits.MaxColumnsPerGroup:
-			return NewInvalidError("the records have more than %d different fields", limits.MaxColumnsPerGroup)
+			return nil, NewInvalidError("the records have more than %d different fields", limits.MaxColumnsPerGroup)
 		default:
 			indexByName[addition.Name] = len(columns)
 			columns = append(columns, addition)
 		}
 	}
-	if slices.Equal(columns, c.columns[tableIndex]) {
-		return nil
-	}
-	if _, err := mapping.BindRecords(c.file.Tables[tableIndex], columns, c.clusterSchema, nil); err != nil {
-		return NewInvalidError("%v", err)
-	}
-	extended := slices.Clone(c.columns)
-	extended[tableIndex] = columns
-	err := c.setColumnsLocked(ctx, extended)
-	if apierror.GetReason(err) == apierror.LimitExceeded {
-		return NewInvalidError("the record's new fields do not fit the schema: %v", err)
-	}
-	return err
+	return columns, nil
 }
 
 func indexColumns(columns []mapping.Column) map[string]int {

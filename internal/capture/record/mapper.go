@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/bilmora/genpin/internal/capture/mapping"
@@ -15,6 +16,8 @@ type Mapper struct {
 	Tables []*Table
 	// additionCount counts the additions of columns. Each can give another table's feature group a column too.
 	additionCount int
+	// deferredAdditions is set during PrepareTogether. Its keys are indexes of tables.
+	deferredAdditions map[int][]mapping.Column
 }
 
 // Table converts the objects of one table.
@@ -123,11 +126,28 @@ func (t *Table) Prepare(ctx context.Context, object, key Object) error {
 	if len(additions) == 0 {
 		return nil
 	}
-	if err := t.mapper.catalog.addColumns(ctx, t.index, additions); err != nil {
+	if t.mapper.deferredAdditions != nil {
+		t.mapper.deferredAdditions[t.index] = additions
+		return errDeferred
+	}
+	if err := t.mapper.catalog.addColumns(ctx, map[int][]mapping.Column{t.index: additions}); err != nil {
 		return err
 	}
 	t.mapper.additionCount++
 	return t.bindColumns()
+}
+
+var errDeferred = errors.New("the row's columns are not added yet")
+
+// PrepareTogether calls convertRows, in which Prepare fails for a row with new columns, and then adds the columns of all
+// those tables with one extension of the cluster's schema. Each extension takes a generation.
+func (m *Mapper) PrepareTogether(ctx context.Context, convertRows func()) error {
+	m.deferredAdditions = map[int][]mapping.Column{}
+	defer func() { m.deferredAdditions = nil }()
+	if convertRows(); len(m.deferredAdditions) == 0 {
+		return nil
+	}
+	return m.catalog.addColumns(ctx, m.deferredAdditions)
 }
 
 // lacksType reports whether the mappings use a field and its column, which may be -1, has no type yet.
