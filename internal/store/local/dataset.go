@@ -31,6 +31,8 @@ type dataset struct {
 	// group is a buffer of applyMutations.
 	group     []storekit.Mutation
 	preloader preloader
+	// superseded is that of the slice which applyMutations is applying.
+	superseded supersededMutations
 
 	generation         uint64
 	backfillGeneration uint64
@@ -138,6 +140,10 @@ func (d *dataset) applySlice(slice *genpinv1.GenerationSlice) error {
 func (d *dataset) applyMutations(slice *genpinv1.GenerationSlice) error {
 	group := slices.Grow(d.group, mutationGroupSize)
 	d.group = group
+	d.superseded = supersededMutations{}
+	if d.documents != nil {
+		d.superseded = findSupersededMutations(slice)
+	}
 	err := storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
 		group = append(group, mutation)
 		if len(group) < mutationGroupSize {
@@ -165,6 +171,9 @@ func (d *dataset) applyGroup(generation uint64, group []storekit.Mutation) error
 		}
 	}
 	for _, mutation := range group {
+		if d.superseded.checkNext() {
+			continue
+		}
 		if _, err := d.engine.Apply(generation, mutation); err != nil {
 			return err
 		}

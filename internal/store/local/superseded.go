@@ -1,0 +1,52 @@
+package local
+
+import (
+	"slices"
+
+	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/storewire"
+	"github.com/bilmora/genpin/storekit"
+)
+
+// supersededMutations are those of a slice that no read can see, because a later one of the same kind, live or backfill,
+// writes their row. A document store skips them: a mutation can cost it as much as the stored document, however small it is.
+// The zero value has none.
+type supersededMutations struct {
+	// indexes is ascending. The mutations are numbered in the order of storekit.VisitMutations.
+	indexes   []int
+	nextIndex int
+}
+
+func findSupersededMutations(slice *genpinv1.GenerationSlice) (superseded supersededMutations) {
+	type row struct {
+		key, subkey string
+		isBackfill  bool
+	}
+	lastIndexes := map[row]int{}
+	index := 0
+	// Applying the slice returns the same error.
+	_ = storekit.VisitMutations(slice, func(mutation storekit.Mutation) error {
+		// The order of an index key's rows matters.
+		if !storewire.IsIndexKey(mutation.Key) {
+			written := row{string(mutation.Key), string(mutation.Subkey), mutation.Backfill}
+			if previous, isRepeated := lastIndexes[written]; isRepeated {
+				superseded.indexes = append(superseded.indexes, previous)
+			}
+			lastIndexes[written] = index
+		}
+		index++
+		return nil
+	})
+	slices.Sort(superseded.indexes)
+	return superseded
+}
+
+// checkNext reports whether the slice's next mutation is superseded.
+func (s *supersededMutations) checkNext() bool {
+	isSuperseded := len(s.indexes) > 0 && s.indexes[0] == s.nextIndex
+	if isSuperseded {
+		s.indexes = s.indexes[1:]
+	}
+	s.nextIndex++
+	return isSuperseded
+}
