@@ -113,7 +113,7 @@ func Write(ctx context.Context, output io.Writer, shard *genpinv1.ShardIdentity,
 
 // Reader reads a checkpoint. Its errors wrap storekit.ErrCorrupt unless they come from the input.
 type Reader struct {
-	// State is the state that the chunks belong to.
+	// State is the state that the chunks belong to. Its schema is shared, and must not be modified.
 	State *genpinv1.ReplicaState
 
 	input      io.Reader
@@ -141,8 +141,8 @@ func NewReader(input io.Reader, shard *genpinv1.ShardIdentity) (*Reader, error) 
 	if err != nil {
 		return nil, err
 	}
-	header := &genpinv1.CheckpointHeader{}
-	if err := header.UnmarshalVT(payload); err != nil {
+	header, err := decodeHeader(payload)
+	if err != nil {
 		return nil, r.newCorruptionError("%v", err)
 	}
 	if header.State == nil || header.State.Floor > header.State.Generation {

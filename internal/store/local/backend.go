@@ -77,9 +77,11 @@ func (b *Backend) Commit(_ context.Context, batch *genpinv1.CommitBatch) error {
 	return results[0]
 }
 
-// beginCommit labels batch with the shard and encodes it to b.record, which is valid until finishCommit.
-func (b *Backend) beginCommit(batch *genpinv1.CommitBatch) {
+// beginCommit labels batch with the shard and encodes it to b.record, which is valid until finishCommit. It moves
+// the record's controls to controls.
+func (b *Backend) beginCommit(batch *genpinv1.CommitBatch, controls *sharedControls) {
 	batch.Shard = &b.number
+	batch = controls.extractControls(batch)
 	size := batch.SizeVT()
 	b.record = slices.Grow(b.record[:0], size)[:size]
 	_, _ = batch.MarshalToSizedBufferVT(b.record) // It cannot fail for this message.

@@ -171,12 +171,14 @@ func (d *Disk) Commit(backends []*Backend, batches []*genpinv1.CommitBatch, maxG
 	records := make([]logRecord, 0, len(backends))
 	totalBytes := 0
 	var writeErr error
+	var controls sharedControls
 	for index, b := range backends {
 		writeErr = cmp.Or(writeErr, d.admitOlderData(batches[index].AfterGeneration))
-		b.beginCommit(batches[index])
+		b.beginCommit(batches[index], &controls)
 		records = appendRecords(records, b.record, b.number)
 		totalBytes += len(b.record)
 	}
+	records = controls.prependRecord(records)
 	minAssignedBytes := concurrentApplyBytes
 	hasGoroutineForEach := maxGoroutineCount >= len(backends)
 	if !hasGoroutineForEach {

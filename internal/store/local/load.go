@@ -33,8 +33,14 @@ type loadResult struct {
 	backend *Backend
 	// checkpoint is nil if the shard has none.
 	checkpoint *checkpointInfo
-	records    chan []byte
+	records    chan replayedRecord
 	err        error
+}
+
+// replayedRecord is a record of one shard, with the controls of its commit.
+type replayedRecord struct {
+	data     []byte
+	controls sharedControls
 }
 
 // Load implements storekit.Backend. It also loads the Disk's other backends that have never been loaded, in parallel
@@ -122,16 +128,20 @@ func (d *Disk) replayLog(ctx context.Context, loads map[uint32]*loadResult) erro
 	var applying sync.WaitGroup
 	for _, load := range loads {
 		if load.checkpoint != nil && load.err == nil {
-			load.records = make(chan []byte, replayQueueLength)
+			load.records = make(chan replayedRecord, replayQueueLength)
 			replayed = append(replayed, load)
 			applying.Go(func() { load.applyRecords(ctx) })
 		}
 	}
+	var controls sharedControls
 	dispatchRecord := func(start logMark, record []byte) error {
 		shard, isKnown := d.getRecordShard(record)
+		if shard == controlRecordShard {
+			controls = decodeControlRecord(record)
+		}
 		load := loads[shard]
 		if isKnown && load != nil && load.records != nil && start.position >= load.checkpoint.mark.position {
-			load.records <- record
+			load.records <- replayedRecord{record, controls}
 		}
 		return ctx.Err()
 	}
@@ -173,13 +183,14 @@ func (d *Disk) getRecordShard(record []byte) (shard uint32, isKnown bool) {
 
 func (l *loadResult) applyRecords(ctx context.Context) {
 	var assembler batchAssembler
-	for record := range l.records {
+	for replayed := range l.records {
+		var record []byte
 		isComplete := false
 		if l.err == nil {
-			record, isComplete, l.err = assembler.addRecord(record)
+			record, isComplete, l.err = assembler.addRecord(replayed.data)
 		}
 		if isComplete {
-			l.err = l.backend.replayRecord(record)
+			l.err = l.backend.replayRecord(record, replayed.controls)
 		}
 		engine := l.backend.data.diskEngine
 		isMigrating := engine != nil && !l.checkpoint.isManifest
@@ -270,11 +281,14 @@ func (b *Backend) loadCheckpoint(ctx context.Context) (*checkpointInfo, error) {
 	return info, b.data.importChunks(ctx, reader.State, reader.ReadChunk)
 }
 
-func (b *Backend) replayRecord(record []byte) error {
+func (b *Backend) replayRecord(record []byte, controls sharedControls) error {
 	batch := &genpinv1.CommitBatch{}
 	err := batch.UnmarshalVTUnsafe(record)
 	if err == nil && (batch.Floor < b.state.Floor || batch.Floor > batch.ThroughGeneration) {
 		err = fmt.Errorf("floor %d is outside [%d, %d]", batch.Floor, b.state.Floor, batch.ThroughGeneration)
+	}
+	if err == nil {
+		err = controls.insertControls(batch)
 	}
 	if err == nil {
 		err = b.data.applyBatch(batch)
