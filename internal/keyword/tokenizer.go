@@ -14,6 +14,10 @@ import (
 const (
 	// A longer term than maxTermBytes is replaced by its beginning and its hash. Format4Rules truncate it.
 	maxTermBytes = 64
+	// maxRetainedBytes bounds the scratch memory between texts, because each shard has a tokenizer.
+	maxRetainedBytes = 1 << 20
+	// A segment of several characters is folded together with what follows, because each call of appendFolded allocates.
+	minFoldedBytes = 128
 	// partSeparator, the invisible separator, divides a normalized word into parts.
 	partSeparator = '\u2063'
 )
@@ -63,22 +67,28 @@ func (r Rules) classifyRune(text []byte) (class runeClass, size int) {
 }
 
 func (r Rules) classifyMultibyteRune(text []byte) (class runeClass, size int) {
-	character, size := utf8.DecodeRune(text)
+	traits, size := decodeRuneTraits(text)
+	return traits.classes[r], size
+}
+
+func (r Rules) computeClass(character rune) runeClass {
 	isCurrent := r == CurrentRules
 	switch {
+	case character < utf8.RuneSelf:
+		return asciiClasses[character]
 	case unicode.In(character, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai), isCurrent && unicode.Is(kanaSigns, character):
-		return unspacedRune, size
+		return unspacedRune
 	// Unicode counts this apostrophe as a letter, and the frame of a keycap as a mark.
 	case isCurrent && (character == '\u02bc' || unicode.Is(unicode.Me, character)):
-		return separatorRune, size
+		return separatorRune
 	case unicode.In(character, unicode.Letter, unicode.Number):
-		return wordRune, size
+		return wordRune
 	case isCurrent && (character == partSeparator || unicode.IsMark(character)):
-		return innerRune, size
+		return innerRune
 	case unicode.IsMark(character):
-		return wordRune, size
+		return wordRune
 	}
-	return separatorRune, size
+	return separatorRune
 }
 
 // partKind is a kind of characters that is a part of its own in a word with others.
@@ -91,36 +101,38 @@ const (
 	symbolPart
 	// Korean attaches its particles to foreign words and numbers.
 	hangulPart
+	// A character of inheritedPart has the kind of its predecessor.
+	inheritedPart
 )
 
-// classifyPart takes the first character of text, which is not normalized. previous is the kind of its predecessor.
-func classifyPart(text []byte, previous partKind) (kind partKind, size int) {
-	class, size := CurrentRules.classifyRune(text)
-	if size > 1 {
-		character, _ := utf8.DecodeRune(text)
-		decomposition := norm.NFKC.Properties(text).Decomposition()
-		if len(decomposition) > 0 && unicode.In(character, unicode.Symbol, unicode.No, unicode.Nl, unicode.Lm) {
-			if first, _ := CurrentRules.classifyRune(decomposition); first == wordRune {
-				return symbolPart, size
-			}
-		}
-		if unicode.Is(unicode.Hangul, character) {
-			return hangulPart, size
+// computePart takes a character that is not normalized.
+func computePart(character rune) partKind {
+	decomposition := norm.NFKC.PropertiesString(string(character)).Decomposition()
+	if len(decomposition) > 0 && unicode.In(character, unicode.Symbol, unicode.No, unicode.Nl, unicode.Lm) {
+		if first, _ := utf8.DecodeRune(decomposition); CurrentRules.computeClass(first) == wordRune {
+			return symbolPart
 		}
 	}
-	switch class {
+	if unicode.Is(unicode.Hangul, character) {
+		return hangulPart
+	}
+	switch CurrentRules.computeClass(character) {
 	case wordRune:
-		return plainPart, size
+		return plainPart
 	case innerRune:
-		return previous, size
+		return inheritedPart
 	}
-	return noPart, size
+	return noPart
 }
 
 // appendSeparatedParts appends text with a partSeparator wherever the partKind changes within a word.
 func appendSeparatedParts(destination, text []byte) []byte {
 	for previous := noPart; len(text) > 0; {
-		kind, size := classifyPart(text, previous)
+		traits, size := decodeRuneTraits(text)
+		kind := traits.part
+		if kind == inheritedPart {
+			kind = previous
+		}
 		if kind != previous && kind != noPart && previous != noPart {
 			destination = append(destination, encodedPartSeparator...)
 		}
@@ -172,26 +184,46 @@ func (t *tokenizer) normalizeUnicode(text []byte) {
 		t.hasParts = bytes.Contains(t.separated, encodedPartSeparator)
 		text = t.separated
 	}
+	for len(text) > 0 {
+		traits, end := decodeRuneTraits(text)
+		switch {
+		case !traits.beginsSegment || !isSegmentBoundary(text, end):
+			for end = min(minFoldedBytes, len(text)); !isSegmentBoundary(text, end); {
+				end++
+			}
+			t.normalized = appendFolded(t.normalized, text[:end])
+		case traits.folded == nil:
+			t.normalized = append(t.normalized, text[:end]...)
+		default:
+			t.normalized = append(t.normalized, *traits.folded...)
+		}
+		text = text[end:]
+	}
+}
+
+// appendFolded defines the normalization. The result for a text is that for each of its segments in turn (runeTraits).
+func appendFolded(destination, text []byte) []byte {
 	for _, character := range string(norm.NFKC.Bytes(caseFolder.Bytes(norm.NFKC.Bytes(text)))) {
 		switch character {
 		// Editors replace a typed hyphen with these: hyphen, figure dash, en dash and minus sign.
 		case '\u2010', '\u2012', '\u2013', '\u2212':
-			t.normalized = append(t.normalized, '-')
+			destination = append(destination, '-')
 		// A soft hyphen, a word joiner and a byte order mark are invisible.
 		case '\u00ad', '\u2060', '\ufeff':
 		// Folding turns the Turkish capital "İ" into "i" and a combining dot.
 		case '\u0307':
-			if !bytes.HasSuffix(t.normalized, []byte("i")) {
-				t.normalized = utf8.AppendRune(t.normalized, character)
+			if !bytes.HasSuffix(destination, []byte("i")) {
+				destination = utf8.AppendRune(destination, character)
 			}
 		default:
 			// A variation selector, as after an emoji, is a mark and would be part of a word.
 			// ToLower is for Cherokee, whose cases caseFolder swaps.
 			if !unicode.Is(unicode.Variation_Selector, character) {
-				t.normalized = utf8.AppendRune(t.normalized, unicode.ToLower(character))
+				destination = utf8.AppendRune(destination, unicode.ToLower(character))
 			}
 		}
 	}
+	return destination
 }
 
 // visitTerms calls visit with each occurrence of a term, which is valid until the next call. It returns the number of words.
@@ -229,6 +261,10 @@ func (t *tokenizer) visitTerms(text []byte, visit func(term []byte)) (wordCount 
 		default:
 			offset += size
 		}
+	}
+	if cap(t.normalized) > maxRetainedBytes {
+		t.normalized = nil
+		t.separated = nil
 	}
 	return wordCount
 }
