@@ -73,7 +73,9 @@ const (
 // Outbox.
 const (
 	MaxEncodedAppendBytes          = 48 << 20  // the mutations of one request or chunk, as stored
+	MaxNormalizedTextBytes         = 48 << 20  // the texts of one request or chunk, as the keyword index normalizes them
 	MaxQueuedAppendBytes           = 256 << 20 // requests that wait for admission on one node
+	MaxWaitingBytesPerToken        = 64 << 20  // requests that wait for one token's events_per_second on one node
 	MaxStreamsPerPartition         = 8192
 	MaxCheckpointBytesPerPartition = 32 << 20 // the source checkpoints of all its streams
 	MaxStatusCheckpointBytes       = 8 << 20  // those in the status of one node

@@ -30,14 +30,20 @@ import (
 // maxConcurrentScrapes bounds the memory of /metrics, which needs no credentials.
 const maxConcurrentScrapes = 32
 
+// maxConcurrentConversions bounds the memory of converted bodies, which can be several times as large as their JSON.
+const maxConcurrentConversions = 8
+
 // jsonMarshaler replaces the decoder of requests.
-type jsonMarshaler struct{ runtime.Marshaler }
+type jsonMarshaler struct {
+	runtime.Marshaler
+	node *Node
+}
 
 // NewDecoder decodes a requestBody with package jsoninput.
-func (jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
+func (m jsonMarshaler) NewDecoder(reader io.Reader) runtime.Decoder {
 	body := reader.(*requestBody)
 	return runtime.DecoderFunc(func(message any) error {
-		body.decodeErr = decodeBody(body, message.(proto.Message))
+		body.decodeErr = m.node.decodeBody(body, message.(proto.Message))
 		return body.decodeErr
 	})
 }
@@ -64,20 +70,32 @@ func newBodyLimitError(size, limit int64) error {
 	return apierror.NewLimitExceeded("request", int(size), int(limit), "or more bytes of JSON")
 }
 
-func decodeBody(body io.Reader, message proto.Message) error {
+func (n *Node) decodeBody(body *requestBody, message proto.Message) error {
 	var content bytes.Buffer
 	if err := ReadBody(&content, body); err != nil {
 		return err
 	}
-	if err := jsoninput.Unmarshal(content.Bytes(), message); err != nil {
+	if n.DecodeRequest == nil {
+		if err := jsoninput.Unmarshal(content.Bytes(), message); err != nil {
+			return apierror.FromError(err)
+		}
+		return nil
+	}
+	defer body.releaseBytes()
+	if content.Len() > limits.HTTPPartBytes {
+		n.conversionPermits <- struct{}{}
+		defer func() { <-n.conversionPermits }()
+	}
+	encoded, err := jsoninput.Append(nil, content.Bytes(), message.ProtoReflect().Descriptor())
+	if err != nil {
 		return apierror.FromError(err)
 	}
-	return nil
+	return n.DecodeRequest(encoded, message)
 }
 
 func (n *Node) newHTTPMuxes() (*http.ServeMux, *runtime.ServeMux) {
 	jsonMux := runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}}),
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, jsonMarshaler{&runtime.JSONPb{MarshalOptions: protojson.MarshalOptions{UseProtoNames: true}}, n}),
 		runtime.WithErrorHandler(writeHTTPError),
 		runtime.WithRoutingErrorHandler(writeRoutingError),
 		// The fallback would let a header change the method after authorization.

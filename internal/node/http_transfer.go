@@ -127,7 +127,7 @@ func ReleaseResponse(writer http.ResponseWriter) { writer.(*responseWriter).rele
 
 var errTooManyUploads = fmt.Errorf("the node holds %d MiB of HTTP request bodies; retry with backoff", limits.MaxUploadedHTTPBytes>>20)
 
-// requestBody reserves each part that it has read, until its handler returns.
+// requestBody reserves each part that it has read, until its handler returns or Node.DecodeRequest has decoded it.
 type requestBody struct {
 	io.ReadCloser
 	transfer

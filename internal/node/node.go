@@ -30,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
@@ -90,6 +91,9 @@ type Node struct {
 	HTTP    *http.ServeMux
 	JSON    *runtime.ServeMux
 	Metrics *prometheus.Registry
+	// DecodeRequest, if it is set before Serve, decodes the requests of JSON from their protobuf encoding. The role must then
+	// bound the memory of the decoded requests, because their bodies stop counting towards limits.MaxUploadedHTTPBytes.
+	DecodeRequest func(encoded []byte, message proto.Message) error
 	// Faults is nil without fault injection and emulated links; its hooks accept a nil receiver.
 	Faults            *fault.Injector
 	UnsafeSkipMembers []string
@@ -101,9 +105,11 @@ type Node struct {
 	formatGuard    formatGuard
 	largeRequests  transferSet
 	largeResponses transferSet
-	impairment     atomic.Pointer[error]
-	directoryLock  io.Closer
-	memberService  memberService
+	// conversionPermits has an element for each large body that is being converted for DecodeRequest.
+	conversionPermits chan struct{}
+	impairment        atomic.Pointer[error]
+	directoryLock     io.Closer
+	memberService     memberService
 	// viewRecord is that of RunProcess, or nil.
 	viewRecord ViewRecord
 	// areViewsUnconfirmed is set from the start of an outbox node or coordinator until confirmViews has succeeded.
@@ -173,6 +179,7 @@ func New(config *cluster.Config, name string, options Options) (*Node, error) {
 	genpinv1.RegisterFormatServiceServer(n.GRPC, &n.formatGuard)
 	n.memberService.node = n
 	membershippb.RegisterMembershipServiceServer(n.GRPC, &n.memberService)
+	n.conversionPermits = make(chan struct{}, maxConcurrentConversions)
 	n.HTTP, n.JSON = n.newHTTPMuxes()
 	if config.FaultInjection {
 		faultpb.RegisterFaultServiceServer(n.GRPC, n.Faults)

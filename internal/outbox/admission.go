@@ -12,29 +12,29 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/ingest"
 )
 
-// requestOverheadBytes is charged to limits.MaxQueuedAppendBytes for the call that holds a request.
-const requestOverheadBytes = 16 << 10
-
 // admission decides whether this node takes a request with events.
 type admission struct {
 	nodeName string
 	cuts     cutlog.Log
 	disk     *diskMonitor
 	sets     *setMonitor
+	budget   *ingest.Budget
 	// missingCapabilities are those that the document store lacks.
 	missingCapabilities []cluster.Capability
 	storeWithoutErasure cluster.StoreKind
-	// Appends and the chunks of each store have separate limits, because chunks wait for as long as their store is behind.
-	queuedAppendBytes atomic.Int64
-	queuedChunkBytes  [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Int64
+	// Appends, erasures and the chunks of each store have separate limits, because erasures wait for scans, and chunks for
+	// as long as their store is behind.
+	queuedErasureBytes atomic.Int64
+	queuedAppendBytes  atomic.Int64
+	queuedChunkBytes   [genpinv1.Store_STORE_DOCUMENT + 1]atomic.Int64
 }
 
 // admitRequest adds a request of size bytes to queuedBytes until release is called.
-func (a *admission) admitRequest(queuedBytes *atomic.Int64, size int) (release func(), err error) {
+func (a *admission) admitRequest(queuedBytes *atomic.Int64, size, eventCount int) (release func(), err error) {
 	if size > limits.MaxAppendRequestBytes {
 		return nil, apierror.NewLimitExceeded("request", size, limits.MaxAppendRequestBytes, "bytes")
 	}
-	charge := int64(size + requestOverheadBytes)
+	charge := int64(ingest.ComputeCharge(size, eventCount))
 	if queuedBytes.Add(charge) > limits.MaxQueuedAppendBytes {
 		queuedBytes.Add(-charge)
 		return nil, apierror.New(apierror.Overloaded, "%s has %d bytes of requests queued, which is its limit", a.nodeName, limits.MaxQueuedAppendBytes)
@@ -47,7 +47,7 @@ func (a *admission) admitAppend(request *genpinv1.AppendRequest) (release func()
 	if err := ingest.CheckAppend(request); err != nil {
 		return nil, err
 	}
-	return a.admitRequest(&a.queuedAppendBytes, request.SizeVT())
+	return a.admitRequest(&a.queuedAppendBytes, request.SizeVT(), ingest.CountEvents(request))
 }
 
 // AdmitChunk checks everything of chunk except its events, then calls admitRequest.
@@ -55,11 +55,11 @@ func (a *admission) AdmitChunk(chunk *genpinv1.BackfillChunk) (release func(), e
 	if err := ingest.CheckChunk(chunk); err != nil {
 		return nil, err
 	}
-	return a.admitRequest(&a.queuedChunkBytes[chunk.Store], chunk.SizeVT())
+	return a.admitRequest(&a.queuedChunkBytes[chunk.Store], chunk.SizeVT(), len(chunk.Events))
 }
 
 func (a *admission) getQueuedBytes() uint64 {
-	total := a.queuedAppendBytes.Load()
+	total := a.queuedAppendBytes.Load() + a.queuedErasureBytes.Load()
 	for store := range a.queuedChunkBytes {
 		total += a.queuedChunkBytes[store].Load()
 	}

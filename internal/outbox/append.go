@@ -102,7 +102,7 @@ func (s *appendService) startEncodedAppend(
 	if err := s.pacePart(ctx, len(request.Part.GetEvents())); err != nil {
 		return nil, err
 	}
-	encoder := ingest.AcquireEncoder(s.layout)
+	encoder := ingest.AcquireEncoder(s.layout, s.admission.budget)
 	defer encoder.Release()
 	for skippedCount := 0; ; {
 		// After a drop, the schema refuses events that the stream already has, so this error applies only to new ones.

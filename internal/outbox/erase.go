@@ -46,11 +46,16 @@ func (s *appendService) Erase(ctx context.Context, request *genpinv1.EraseReques
 	}
 	if err == nil {
 		// head fences a request without a marker, so it must precede this wait for the token's rate.
-		err = security.GetGrant(ctx).AdmitWrite(ctx, describeErasure(len(request.EntityIds)))
+		err = security.GetGrant(ctx).AdmitWrite(ctx, describeErasure(request.SizeVT(), len(request.EntityIds)))
 	}
 	if err != nil {
 		return nil, err
 	}
+	release, err := s.admission.admitRequest(&s.admission.queuedErasureBytes, converted.SizeVT(), len(request.EntityIds))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	if err := format.Require(head.FormatVersion, format.V5, "source_marker"); err != nil {
 		if request.SourceMarker != 0 {
 			return nil, err
@@ -106,12 +111,7 @@ func (s *appendService) appendErasure(
 
 // checkErasure returns the error with which the encoding of converted, a result of ConvertEraseRequest, would fail.
 func (s *appendService) checkErasure(ctx context.Context, converted *genpinv1.AppendRequest) error {
-	release, err := s.admission.admitAppend(converted)
-	if err != nil {
-		return err
-	}
-	defer release()
-	encoder := ingest.AcquireEncoder(s.layout)
+	encoder := ingest.AcquireEncoder(s.layout, s.admission.budget)
 	defer encoder.Release()
 	return s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.CheckErasure(rules, converted) })
 }

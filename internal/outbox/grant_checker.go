@@ -9,6 +9,7 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/outbox/cutlog"
+	"github.com/bilmora/genpin/internal/outbox/ingest"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/schema"
 	"github.com/bilmora/genpin/internal/security"
@@ -43,6 +44,7 @@ func describeAppend(request *genpinv1.AppendRequest) security.Write {
 	for _, transaction := range request.Transactions {
 		write.EventCount += len(transaction.GetEvents())
 	}
+	write.ComputeCharge = func() int { return ingest.ComputeCharge(request.SizeVT(), ingest.CountEvents(request)) }
 	write.HasOnlyGroups = func(groups []string) bool {
 		isOutside := func(transaction *genpinv1.Transaction) bool {
 			return !areEventsInGroups(transaction.GetEvents(), groups)
@@ -77,13 +79,14 @@ func (c grantChecker) StreamAppends(call appendCall) error {
 	return c.server.StreamAppends(checkedAppendCall{call, security.GetGrant(call.Context())})
 }
 
-func describeErasure(entityCount int) security.Write {
-	return security.Write{HasOnlyGroups: hasOtherData, EventCount: entityCount}
+func describeErasure(size, entityCount int) security.Write {
+	computeCharge := func() int { return ingest.ComputeCharge(size, entityCount) }
+	return security.Write{HasOnlyGroups: hasOtherData, EventCount: entityCount, ComputeCharge: computeCharge}
 }
 
 // Erase implements AppendService. The server counts the entities towards the token's rate.
 func (c grantChecker) Erase(ctx context.Context, request *genpinv1.EraseRequest) (*genpinv1.AppendResponse, error) {
-	return callIfAdmitted(ctx, describeErasure(0), c.server.Erase, request)
+	return callIfAdmitted(ctx, describeErasure(0, 0), c.server.Erase, request)
 }
 
 // OpenStream implements AppendService. A followed stream can fail the reads of its write set, so that must be the token's.
@@ -168,8 +171,8 @@ func (c grantChecker) BeginBackfill(ctx context.Context, request *genpinv1.Begin
 }
 
 // admitBackfillCall checks a call that names its backfill by beginGeneration. One that is not the store's latest has
-// ended, and the call can only get its final state.
-func (c grantChecker) admitBackfillCall(ctx context.Context, store genpinv1.Store, beginGeneration uint64, events []*genpinv1.Event, liveStream string) (err error) {
+// ended, and the call can only get its final state. chunk is nil for a call without events.
+func (c grantChecker) admitBackfillCall(ctx context.Context, store genpinv1.Store, beginGeneration uint64, chunk *genpinv1.BackfillChunk) (err error) {
 	grant := security.GetGrant(ctx)
 	if grant.IsUnlimited() {
 		return nil
@@ -185,16 +188,17 @@ func (c grantChecker) admitBackfillCall(ctx context.Context, store genpinv1.Stor
 	}
 	write := security.Write{IsOutsideStreams: true}
 	if backfill := sequencer.FindBackfill(c.cuts.GetHeadCut(), store); backfill.GetBeginGeneration() == beginGeneration {
-		write = describeBackfill(store, backfill.GetName(), backfill.GetReplacedGroup(), events)
+		write = describeBackfill(store, backfill.GetName(), backfill.GetReplacedGroup(), chunk.GetEvents())
 		write.Owner = backfill.GetOwner()
 	}
-	write.LiveStream = liveStream
+	write.LiveStream = chunk.GetLiveStream()
+	write.ComputeCharge = func() int { return ingest.ComputeCharge(chunk.SizeVT(), write.EventCount) }
 	return grant.AdmitWrite(ctx, write)
 }
 
 // StageBackfillChunk implements AppendService.
 func (c grantChecker) StageBackfillChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
-	if err := c.admitBackfillCall(ctx, chunk.Store, chunk.BeginGeneration, chunk.Events, chunk.LiveStream); err != nil {
+	if err := c.admitBackfillCall(ctx, chunk.Store, chunk.BeginGeneration, chunk); err != nil {
 		return nil, err
 	}
 	state, err := c.server.StageBackfillChunk(ctx, chunk)
@@ -203,7 +207,7 @@ func (c grantChecker) StageBackfillChunk(ctx context.Context, chunk *genpinv1.Ba
 
 // EndBackfill implements AppendService.
 func (c grantChecker) EndBackfill(ctx context.Context, request *genpinv1.EndBackfillRequest) (*genpinv1.BackfillState, error) {
-	if err := c.admitBackfillCall(ctx, request.Store, request.BeginGeneration, nil, ""); err != nil {
+	if err := c.admitBackfillCall(ctx, request.Store, request.BeginGeneration, nil); err != nil {
 		return nil, err
 	}
 	state, err := c.server.EndBackfill(ctx, request)

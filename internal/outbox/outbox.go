@@ -103,7 +103,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	disk := &diskMonitor{node: n, host: groups.host}
 	_ = disk.readUsage() // The logs must not open before the level is known. disk.run reports an error.
 	sets := newSetMonitor(env)
-	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets}
+	admission := &admission{nodeName: n.Name, cuts: groups.cuts, disk: disk, sets: sets, budget: ingest.NewBudget()}
 	admission.missingCapabilities = n.Config.Stores.Document.MissingCapabilities
 	admission.storeWithoutErasure = n.Config.FindStoreWithoutErasure()
 	health := &healthMonitor{
@@ -120,7 +120,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	backfills := backfill.NewService(backfill.Config{
 		Cuts: groups.cuts, SequencerRoute: groups.sequencerRoute, BulkRoute: groups.getBulkRoute(),
 		BulkIndex: n.Config.Outbox.GetBulkPartition(), Sequencer: groups.sequencer, Bulk: bulkPartition{groups.bulk},
-		Admission: bulkAdmission{admission, groups.bulk}, GetStream: streams.GetStream,
+		Admission: bulkAdmission{admission, groups.bulk}, Budget: admission.budget, GetStream: streams.GetStream,
 		ReadLog: logReader{n, env.layout, health.feed}.readLog, SetCount: len(n.Config.Outbox.Sets),
 		RecordProposal: func(encoder *ingest.Encoder) { env.metrics.recordProposal(true, encoder) },
 		Layout:         env.layout, Tokens: env.tokens, Faults: n.Faults, IdleTimeout: env.options.backfillIdleTimeout,
@@ -143,6 +143,7 @@ func createComponents(env *environment) ([]func(context.Context) error, error) {
 	registerGauges(n.Metrics, groups, health.feed, admission, setArchive)
 	guardedAppends := grantChecker{server: appends, cuts: groups.cuts}
 	n.GRPC.RegisterService(ingest.NewServiceDescription(), guardedAppends)
+	n.DecodeRequest = ingest.DecodeRequest
 	n.RegisterEndpoints()
 	genpinv1.RegisterSubscriptionServiceServer(n.GRPC, health.feed)
 	control := &controlService{

@@ -138,7 +138,7 @@ func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *api
 			return apierror.NewInvalidField("packed_row", fmt.Sprint(len(put.PackedRow), " bytes"), "set either values or packed_row")
 		}
 		if group.HasDroppedColumns() {
-			c.cells, err = row.Decode(c.cells, group.Columns, put.PackedRow)
+			c.cells, err = row.Decode(c.cells, group.Columns[:min(row.GetColumnCount(put.PackedRow), uint64(len(group.Columns)))], put.PackedRow)
 		} else {
 			err = row.Check(group.Columns, put.PackedRow)
 		}
@@ -151,13 +151,16 @@ func (c *Converter) encodeFeatures(index *Index, put *genpinv1.PutFeatures) *api
 		c.value = append(c.value, put.PackedRow...)
 		return checkValueSize("packed_row", len(c.value))
 	}
-	// Appending a new slice instead would allocate it for every row under the race detector.
-	c.cells = slices.Grow(c.cells[:0], len(group.Columns))[:len(group.Columns)]
-	clear(c.cells)
+	// The cells end with the last column that has a value, so a row costs no more than its encoding.
+	c.cells = slices.Grow(c.cells[:0], len(group.Columns))
 	for name, value := range put.Values.GetFields() {
 		i, exists := group.columnIndexes[name]
 		if !exists {
 			return apierror.NewInvalidField("values", name, "feature group %q has no such column", put.Group)
+		}
+		if cellCount := len(c.cells); i >= cellCount {
+			c.cells = c.cells[:i+1]
+			clear(c.cells[cellCount:])
 		}
 		if c.cells[i], err = row.ParseCell(group.Columns[i].Type, value); err != nil {
 			return apierror.NewInvalidField("values."+name, value.AsInterface(), "%v", err)

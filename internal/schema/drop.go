@@ -77,7 +77,8 @@ func (g *Group) ClearDroppedCells(cells []row.Cell) {
 
 // checkDroppedCells refuses a row that sets a dropped column. cells has one element for each column.
 func (g *Group) checkDroppedCells(field string, cells []row.Cell) *apierror.Error {
-	position := slices.IndexFunc(g.droppedIndexes, func(index int) bool { return cells[index].State != row.Missing })
+	droppedCount, _ := slices.BinarySearch(g.droppedIndexes, len(cells))
+	position := slices.IndexFunc(g.droppedIndexes[:droppedCount], func(index int) bool { return cells[index].State != row.Missing })
 	if position < 0 {
 		return nil
 	}

@@ -8,6 +8,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
 )
 
 func TestCallWithoutAdmissionMayDoNothing(t *testing.T) {
@@ -60,7 +64,35 @@ func TestRaisedRateAppliesToAWaitingAppend(t *testing.T) {
 			token.EventsPerSecond = 1_000_000
 			authorizer.setTokens([]Token{token})
 		})
-		require.NoError(t, admission.grant.AdmitWrite(t.Context(), Write{EventCount: 1}))
+		require.NoError(t, admission.grant.AdmitWrite(t.Context(), Write{EventCount: 1, ComputeCharge: func() int { return 1 }}))
 		require.WithinRange(t, time.Now(), startTime.Add(time.Minute), startTime.Add(time.Minute+2*TokenPollInterval))
+	})
+}
+
+// K1384
+func TestWritesThatWaitForARateAreBoundedForEachToken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const waitingCount = 4
+		authorizer := NewAuthorizer([]Token{
+			{Name: "first", Secret: "first", Scopes: []Scope{ScopeAppend}, EventsPerSecond: 1},
+			{Name: "second", Secret: "second", Scopes: []Scope{ScopeAppend}, EventsPerSecond: 1},
+		}, prometheus.NewRegistry())
+		write := Write{EventCount: 1, ComputeCharge: func() int { return limits.MaxWaitingBytesPerToken / waitingCount }}
+		// The second round shows that the first has released its charges.
+		for range 2 {
+			var waiting errgroup.Group
+			for _, secret := range []string{"first", "second"} {
+				admission, err := authorizer.Authorize(ScopeAppend, nil, "Bearer "+secret)
+				require.NoError(t, err)
+				require.NoError(t, admission.grant.AdmitWrite(t.Context(), Write{EventCount: 60}))
+				for range waitingCount {
+					waiting.Go(func() error { return admission.grant.AdmitWrite(t.Context(), write) })
+				}
+				synctest.Wait()
+				require.Equal(t, apierror.Overloaded, apierror.GetReason(admission.grant.AdmitWrite(t.Context(), write)))
+			}
+			require.NoError(t, waiting.Wait())
+			time.Sleep(time.Minute)
+		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/bilmora/genpin/internal/apierror"
+	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/wait"
 )
 
@@ -26,6 +27,8 @@ type Grant struct {
 	rights      atomic.Pointer[rights]
 	readMeter   rateMeter
 	appendMeter rateMeter
+	// waitingBytes is the charge of the writes that wait for appendMeter.
+	waitingBytes atomic.Int64
 }
 
 var (
@@ -187,13 +190,18 @@ type Write struct {
 	// HasOnlyGroups reports whether the call touches no data other than those feature groups. It is nil if it touches none.
 	HasOnlyGroups func(groups []string) bool
 	EventCount    int
+	// ComputeCharge returns the memory that the call holds while it waits. It may be nil if EventCount is 0.
+	ComputeCharge func() int
 }
 
-// AdmitWrite checks and counts a call, and delays it while the token is above its rate.
+// AdmitWrite checks and counts a call, and delays it while the token is above its rate. It refuses a call that would
+// have to wait behind limits.MaxWaitingBytesPerToken.
 func (g *Grant) AdmitWrite(ctx context.Context, write Write) error {
 	if g.isUnlimited {
 		return nil
 	}
+	var charge int64
+	defer func() { g.waitingBytes.Add(-charge) }()
 	for isFirstAttempt := true; ; isFirstAttempt = false {
 		current, refusal := g.getRights(ScopeAppend)
 		if refusal == nil {
@@ -209,6 +217,11 @@ func (g *Grant) AdmitWrite(ctx context.Context, write Write) error {
 		}
 		if isFirstAttempt {
 			current.limitedCount.Inc()
+			charge = int64(write.ComputeCharge())
+			if g.waitingBytes.Add(charge) > limits.MaxWaitingBytesPerToken {
+				return apierror.New(apierror.Overloaded, "token %q has exceeded its %d events_per_second at this node, and has %d bytes of requests waiting",
+					current.Name, current.EventsPerSecond, limits.MaxWaitingBytesPerToken)
+			}
 		}
 		// The rate can change meanwhile.
 		if err := wait.Sleep(ctx, min(delay, TokenPollInterval)); err != nil {

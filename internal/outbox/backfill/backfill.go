@@ -100,6 +100,7 @@ type Config struct {
 	SetCount  int
 	// RecordProposal updates the metrics for a chunk that the node has proposed.
 	RecordProposal func(*ingest.Encoder)
+	Budget         *ingest.Budget
 	Layout         *entry.Layout
 	Tokens         token.Codec
 	Faults         *fault.Injector

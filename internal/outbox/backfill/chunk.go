@@ -61,7 +61,7 @@ func (s *Service) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk)
 	if err != nil {
 		return nil, err
 	}
-	encoder := ingest.AcquireEncoder(s.config.Layout)
+	encoder := ingest.AcquireEncoder(s.config.Layout, s.config.Budget)
 	defer encoder.Release()
 	// A staged chunk can fail these checks later, after a drop or the deletion of its live stream.
 	isSkipped, checkErr := s.loadSkipFunction(ctx, backfill)

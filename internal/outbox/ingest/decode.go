@@ -5,15 +5,17 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/limits"
 	"github.com/bilmora/genpin/internal/node"
+	"github.com/bilmora/genpin/internal/wire"
 )
 
-// NewServiceDescription returns that of AppendService, with handlers that scan a request with events before they
-// decode it. A codec cannot do that, because gRPC replaces a codec's error with INTERNAL.
+// NewServiceDescription returns that of AppendService, with handlers that decode with DecodeRequest. A codec cannot do
+// that, because gRPC replaces a codec's error with INTERNAL.
 func NewServiceDescription() *grpc.ServiceDesc {
 	description := genpinv1.AppendService_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
@@ -38,46 +40,51 @@ func (s scanningStream) RecvMsg(message any) error {
 }
 
 func receiveMessage(receive func(any) error, message any) error {
-	var request scannedRequest
-	switch typed := message.(type) {
-	case *genpinv1.AppendRequest:
-		request = scannedRequest{scan: scanAppend, decode: typed.UnmarshalVT}
-	case *genpinv1.BackfillChunk:
-		request = scannedRequest{scan: scanChunk, decode: typed.UnmarshalVT}
-	default:
-		return receive(message)
-	}
+	request := newScannedRequest(message.(proto.Message))
 	if err := receive(node.MessageVisitor(request.visitBytes)); err != nil {
 		return err
 	}
-	if request.refusal != nil {
-		return request.refusal
-	}
-	switch typed := message.(type) {
-	case *genpinv1.AppendRequest:
-		for _, transaction := range typed.Transactions {
-			normalizeEvents(transaction.GetEvents())
-		}
-		normalizeEvents(typed.Part.GetEvents())
-	case *genpinv1.BackfillChunk:
-		normalizeEvents(typed.Events)
-	}
-	return nil
+	return request.getRefusal()
 }
 
-// normalizeEvents replaces each put_document_with_properties with a put_document, so that later steps need one form.
-func normalizeEvents(events []*genpinv1.Event) {
-	for _, event := range events {
-		if put := event.GetPutDocumentWithProperties(); put != nil {
-			event.Change = &genpinv1.Event_PutDocument{PutDocument: put}
-		}
-	}
+// DecodeRequest decodes a request of AppendService into message, which must be empty, unless it is above a limit. The
+// events have deferred fields (deferred.go). message does not alias encoded.
+func DecodeRequest(encoded []byte, message proto.Message) error {
+	request := newScannedRequest(message)
+	request.visitBytes(encoded)
+	return request.getRefusal()
 }
 
 type scannedRequest struct {
 	scan    func([]byte) *apierror.Error
 	decode  func([]byte) error
 	refusal *apierror.Error
+}
+
+func newScannedRequest(message proto.Message) *scannedRequest {
+	var scanner requestScanner
+	switch typed := message.(type) {
+	case *genpinv1.AppendRequest:
+		return &scannedRequest{scan: scanner.scanAppend, decode: func(encoded []byte) error {
+			if scanner.needsDeferral {
+				return decodeAppend(encoded, typed)
+			}
+			return typed.UnmarshalVT(encoded)
+		}}
+	case *genpinv1.BackfillChunk:
+		return &scannedRequest{scan: scanner.scanChunk, decode: func(encoded []byte) error {
+			if scanner.needsDeferral {
+				return decodeChunk(encoded, typed)
+			}
+			return typed.UnmarshalVT(encoded)
+		}}
+	case *genpinv1.EraseRequest:
+		return &scannedRequest{scan: scanErase, decode: typed.UnmarshalVT}
+	case *genpinv1.OpenStreamRequest:
+		return &scannedRequest{scan: scanOpenStream, decode: typed.UnmarshalVT}
+	}
+	// The other requests have no lists.
+	return &scannedRequest{scan: func([]byte) *apierror.Error { return nil }, decode: message.(wire.Decoder).UnmarshalVT}
 }
 
 func (r *scannedRequest) visitBytes(encoded []byte) {
@@ -92,4 +99,12 @@ func (r *scannedRequest) visitBytes(encoded []byte) {
 	if err := r.decode(encoded); err != nil {
 		r.refusal = apierror.NewInvalidField("request", "...", "%v", err)
 	}
+}
+
+// getRefusal has an untyped nil result.
+func (r *scannedRequest) getRefusal() error {
+	if r.refusal != nil {
+		return r.refusal
+	}
+	return nil
 }

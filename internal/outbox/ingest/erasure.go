@@ -37,7 +37,7 @@ func ConvertEraseRequest(request *genpinv1.EraseRequest) (*genpinv1.AppendReques
 // CheckErasure returns an error, in the terms of the Erase call, if EncodeAppend would refuse converted, a result of
 // ConvertEraseRequest. It leaves the body undefined.
 func (e *Encoder) CheckErasure(rules Rules, converted *genpinv1.AppendRequest) *apierror.Error {
-	e.reset()
+	e.reset(converted, 0)
 	events := converted.Transactions[0].Events
 	for index, event := range events {
 		if err := e.addEvent(rules, event, 0); err != nil {
@@ -45,6 +45,9 @@ func (e *Encoder) CheckErasure(rules Rules, converted *genpinv1.AppendRequest) *
 		}
 		if e.GetSize() > limits.MaxEncodedAppendBytes {
 			return apierror.NewLimitExceeded("entity_ids", len(events), index, "ids, each of which is stored for every graph shard")
+		}
+		if err := e.expansion.reserveBody(int64(e.GetSize())); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -20,7 +20,7 @@ func TestCheckErasureNamesTheNumberOfIDsThatFit(t *testing.T) {
 	for _, kind := range cluster.StoreKinds {
 		config.GetStore(kind).ShardCount = 1024
 	}
-	encoder := AcquireEncoder(entry.NewLayout(config))
+	encoder := AcquireEncoder(entry.NewLayout(config), NewBudget())
 	defer encoder.Release()
 	rules := Rules{Schema: schema.NewIndex(&genpinv1.Schema{}), FormatVersion: format.V4}
 	convertIDs := func(count int) *genpinv1.AppendRequest {
@@ -43,7 +43,7 @@ func TestErasureIsRefusedUnlessEveryStoreAppliesIt(t *testing.T) {
 	for _, kind := range cluster.StoreKinds {
 		config.GetStore(kind).ShardCount = 4
 	}
-	encoder := AcquireEncoder(entry.NewLayout(config))
+	encoder := AcquireEncoder(entry.NewLayout(config), NewBudget())
 	defer encoder.Release()
 	request, err := ConvertEraseRequest(&genpinv1.EraseRequest{EntityIds: []string{"ann"}})
 	require.NoError(t, err)

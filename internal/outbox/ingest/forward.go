@@ -34,7 +34,7 @@ func (r Rules) CheckForwardedEvents(events []*genpinv1.Event) *apierror.Error {
 		if event.GetEraseEntity() != nil {
 			return r.checkErasureSupport().WithFieldPrefix(fmt.Sprintf("events[%d].", i))
 		}
-		if put := event.GetPutDocument(); len(put.GetProperties().GetFields()) > 0 {
+		if put := event.GetPutDocument(); hasProperties(put) {
 			return r.checkDocumentSupport(put).WithFieldPrefix(fmt.Sprintf("events[%d].", i))
 		}
 	}

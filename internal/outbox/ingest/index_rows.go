@@ -26,7 +26,7 @@ func (e *Encoder) EncodeIndexRows(rules Rules, request *genpinv1.AppendIndexRows
 		value, _ := request.Manifest.MarshalVT() // It cannot fail for this message.
 		mutations = append(mutations, &genpinv1.Mutation{Subkey: []byte(definition.ManifestSubkey), Value: value})
 	}
-	e.reset()
+	e.reset(request, 0)
 	for _, key := range keys {
 		for _, mutation := range mutations {
 			mutation.Key = key

@@ -58,7 +58,7 @@ func (r Rules) checkRowSupport(field, ownerID, vectorName string) (err *apierror
 
 func (r Rules) checkDocumentSupport(put *genpinv1.PutDocument) *apierror.Error {
 	const store = genpinv1.Store_STORE_DOCUMENT
-	if len(put.GetProperties().GetFields()) > 0 {
+	if hasProperties(put) {
 		const field = "put_document.properties"
 		if err := r.requireCapability(store, cluster.CapabilityDocumentProperties, field, field); err != nil {
 			return err

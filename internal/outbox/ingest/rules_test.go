@@ -18,7 +18,7 @@ import (
 func TestNewEventsNeedTheFormatVersionAndTheCapability(t *testing.T) {
 	index := schema.NewIndex(&genpinv1.Schema{Documents: &genpinv1.DocumentSchema{Dimension: 1}})
 	store := cluster.Store{ShardCount: 1}
-	encoder := AcquireEncoder(entry.NewLayout(&cluster.Config{Stores: cluster.Stores{Feature: store, Graph: store, Document: store}}))
+	encoder := AcquireEncoder(entry.NewLayout(&cluster.Config{Stores: cluster.Stores{Feature: store, Graph: store, Document: store}}), NewBudget())
 	defer encoder.Release()
 	for _, test := range []struct {
 		event       string

@@ -48,7 +48,7 @@ func TestScanAndConverterAgreeOnNesting(t *testing.T) {
 		encoded, err := event.MarshalVT()
 		require.NoError(t, err)
 		_, _, expected := new(schema.Converter).Convert(schema.NewIndex(nil), event)
-		if refusal := scanEvent(encoded); depth <= limits.MaxPropertyDepth {
+		if refusal := new(requestScanner).scanEvent(encoded); depth <= limits.MaxPropertyDepth {
 			require.Nil(t, expected)
 			require.Nil(t, refusal)
 		} else {
@@ -85,7 +85,7 @@ func TestRequestsAboveALimitAreRefusedWithoutDecoding(t *testing.T) {
 		{inEvent(entryWithVarintValue, fieldnumber.EventPutNode, fieldnumber.PutNodeProperties, fieldnumber.StructFields), apierror.InvalidArgument, "transactions[0].events[0].put_node.properties"},
 		{[]byte{0x22, 0x05}, apierror.InvalidArgument, "request"},
 	} {
-		request := scannedRequest{scan: scanAppend, decode: func([]byte) error {
+		request := scannedRequest{scan: new(requestScanner).scanAppend, decode: func([]byte) error {
 			t.Errorf("the request with a bad %s was decoded", test.field)
 			return nil
 		}}

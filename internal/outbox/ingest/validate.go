@@ -2,7 +2,8 @@
 // entries. It does no I/O.
 //
 // Invariant: the work and memory that a request costs before it is refused grow at most linearly with its size,
-// and nothing is decoded of a request that is above a limit.
+// and nothing is decoded of a request that is above a limit. A request that waits takes a small multiple of its
+// charge (ComputeCharge), whatever its events contain.
 package ingest
 
 import (
