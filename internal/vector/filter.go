@@ -159,6 +159,7 @@ func (e *filterEvaluator) addColumnMatches(name predicate.Column, comparison *pr
 		tail := e.source.tailColumns[name]
 		tail.addMatches(comparison, e)
 	}
+	e.source.addOverflowMatches(name, comparison, e)
 }
 
 // addBitmap adds rows, which may be nil, to the open clause.

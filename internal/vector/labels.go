@@ -123,9 +123,12 @@ type attributes struct {
 	rowCapacity int
 	// members has the rows, unless those are all below rowCapacity.
 	members bitmap
-	// postingsMutex guards postings and tailColumns, which grow in a tail. A sorted segment has sortedColumns instead.
-	postingsMutex sync.RWMutex
-	postings      map[string]*posting
-	tailColumns   map[predicate.Column]tailColumn
-	sortedColumns map[predicate.Column]*sortedColumn
+	// postingsMutex guards postings, tailColumns and tailOverflow, which grow in a tail. A sorted segment has sortedColumns
+	// and sortedOverflow instead. That is nil if it would be empty.
+	postingsMutex  sync.RWMutex
+	postings       map[string]*posting
+	tailColumns    map[predicate.Column]tailColumn
+	tailOverflow   unsortedOverflow
+	sortedColumns  map[predicate.Column]*sortedColumn
+	sortedOverflow *sortedColumn
 }

@@ -26,6 +26,11 @@ func (m *model) putWithProperties(id string, values []float32, generation uint64
 
 // The rows pass through tails, the live segment and superseded segments, in each layout.
 func TestPredicatesAgreeWithNaiveEvaluator(t *testing.T) {
+	checkRandomPredicates(t, func(*model, uint64, []float32) {})
+}
+
+// checkRandomPredicates calls beginGeneration before it writes the rows of each generation.
+func checkRandomPredicates(t *testing.T, beginGeneration func(m *model, generation uint64, values []float32)) {
 	for _, kind := range []layoutKind{clusterLayout, basisLayout} {
 		random := rand.New(rand.NewPCG(7, uint64(kind)))
 		draw := vectortest.NewClustered(32, 10, 0.8)
@@ -33,6 +38,7 @@ func TestPredicatesAgreeWithNaiveEvaluator(t *testing.T) {
 		m.indexes[0].forcedLayout = kind
 		itemByPayload := map[string]predicatetest.Item{}
 		for generation := uint64(1); generation <= 5; generation++ {
+			beginGeneration(m, generation, slices.Repeat([]float32{1}, 32))
 			for range 700 {
 				item := predicatetest.Item{Labels: []string{fmt.Sprint("tier=", random.IntN(4))}}
 				// In the first generation the columns are sparse.

@@ -67,7 +67,11 @@ type sortedColumn struct {
 // addProperties adds the keys of an encoded google.protobuf.Struct to a tail. It needs s.postingsMutex.
 func (s *attributes) addProperties(row uint32, properties []byte) {
 	predicate.VisitKeys(properties, func(name predicate.Column, key []byte) {
-		column := s.tailColumns[name]
+		column, exists := s.tailColumns[name]
+		if !exists && len(s.tailColumns) == maxOwnColumnCount {
+			s.tailOverflow.addKey(computeColumnDigest(name), row, key)
+			return
+		}
 		column.addKey(row, string(key))
 		s.tailColumns[name] = column
 	})
@@ -113,6 +117,11 @@ func (c *sortedColumn) getCheckpoint(index int) int { return len(c.rows) * index
 // findKey returns the index of the first key that is at least key.
 func (c *sortedColumn) findKey(key string) int {
 	return sort.Search(c.countKeys(), func(index int) bool { return string(c.getKey(index)) >= key })
+}
+
+// findKeyAfterPrefix returns the index of the first key that follows all keys with prefix. No key may be shorter than prefix.
+func (c *sortedColumn) findKeyAfterPrefix(prefix string) int {
+	return sort.Search(c.countKeys(), func(index int) bool { return string(c.getKey(index)[:len(prefix)]) > prefix })
 }
 
 // addMatches adds the rows that satisfy a comparison to the open clause of matches.
@@ -253,16 +262,31 @@ func mergeColumnSources(sources []columnSource) *sortedColumn {
 
 // mergeColumns sets the columns of s from sources. successors has those of each source, or nil if s has none of its rows.
 func (s *attributes) mergeColumns(sources []*segment, successors [][]uint32) {
+	isOwn := selectOwnColumns(sources)
 	sourcesByName := map[predicate.Column][]columnSource{}
+	var overflowSources []columnSource
 	for index, source := range sources {
 		if successors[index] == nil {
 			continue
 		}
+		var displaced unsortedOverflow
+		addColumn := func(name predicate.Column, column *sortedColumn) {
+			if isOwn(name) {
+				sourcesByName[name] = append(sourcesByName[name], columnSource{column, successors[index]})
+			} else {
+				displaced.addColumn(name, column)
+			}
+		}
 		for name, column := range source.sortedColumns {
-			sourcesByName[name] = append(sourcesByName[name], columnSource{column, successors[index]})
+			addColumn(name, column)
 		}
 		for name, column := range source.tailColumns {
-			sourcesByName[name] = append(sourcesByName[name], columnSource{column.sortKeys(), successors[index]})
+			addColumn(name, column.sortKeys())
+		}
+		for _, overflow := range []*sortedColumn{source.sortedOverflow, source.tailOverflow.sortKeys(), displaced.sortKeys()} {
+			if overflow != nil && len(overflow.rows) > 0 {
+				overflowSources = append(overflowSources, columnSource{overflow, successors[index]})
+			}
 		}
 	}
 	s.sortedColumns = map[predicate.Column]*sortedColumn{}
@@ -272,6 +296,30 @@ func (s *attributes) mergeColumns(sources []*segment, successors [][]uint32) {
 			s.sortedColumns[name] = column
 		}
 	}
+	if overflow := mergeColumnSources(overflowSources); len(overflow.rows) > 0 {
+		s.sortedOverflow = overflow
+	}
+}
+
+// selectOwnColumns selects the maxOwnColumnCount largest columns of sources.
+func selectOwnColumns(sources []*segment) (isOwn func(predicate.Column) bool) {
+	sizes := map[predicate.Column]int{}
+	for _, source := range sources {
+		for name, column := range source.sortedColumns {
+			sizes[name] += len(column.rows)
+		}
+		for name, column := range source.tailColumns {
+			sizes[name] += len(column.extremes)
+		}
+	}
+	if len(sizes) <= maxOwnColumnCount {
+		return func(predicate.Column) bool { return true }
+	}
+	compareColumns := func(a, b predicate.Column) int {
+		return cmp.Or(sizes[b]-sizes[a], cmp.Compare(a.Property, b.Property), cmp.Compare(a.Type, b.Type))
+	}
+	last := slices.SortedFunc(maps.Keys(sizes), compareColumns)[maxOwnColumnCount-1]
+	return func(name predicate.Column) bool { return compareColumns(name, last) <= 0 }
 }
 
 // buildBitmaps adds the bitmaps of a dense column of a segment with rowCount rows.

@@ -44,14 +44,22 @@ func (r *recordAttributes) translateSegment(source *segment) {
 	}
 	r.sortedColumns = make(map[predicate.Column]*sortedColumn, len(source.sortedColumns))
 	for name, column := range source.sortedColumns {
-		translated := &sortedColumn{keyBytes: column.keyBytes, keyStarts: column.keyStarts, entryStarts: column.entryStarts}
-		translated.rows = make([]uint32, len(column.rows))
-		for entry, row := range column.rows {
-			translated.rows[entry] = records[row]
-		}
+		translated := column.translateRows(records)
 		translated.buildBitmaps(r.rowCapacity, name.Type != predicate.Presence)
 		r.sortedColumns[name] = translated
 	}
+	if source.sortedOverflow != nil {
+		r.sortedOverflow = source.sortedOverflow.translateRows(records)
+	}
+}
+
+// translateRows returns a column without bitmaps that shares the keys of c.
+func (c *sortedColumn) translateRows(records []uint32) *sortedColumn {
+	translated := &sortedColumn{keyBytes: c.keyBytes, keyStarts: c.keyStarts, entryStarts: c.entryStarts, rows: make([]uint32, len(c.rows))}
+	for entry, row := range c.rows {
+		translated.rows[entry] = records[row]
+	}
+	return translated
 }
 
 // findMatchingRecords returns the records of pinned that match the query's filters. It leaves out some that are not visible.
