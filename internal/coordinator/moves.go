@@ -123,7 +123,8 @@ func (p *publisher) describeHostDirective(h *host, now time.Duration) *genpinv1.
 		return directive
 	}
 	for _, index := range p.getTargetShards(h) {
-		if !slices.ContainsFunc(h.replicas, func(r *replica) bool { return r.identity.Shard == index }) {
+		_, isHeld := slices.BinarySearchFunc(h.replicas, index, func(r *replica, index uint32) int { return cmp.Compare(r.identity.Shard, index) })
+		if !isHeld {
 			directive.Shards = append(directive.Shards, &genpinv1.ShardDirective{Shard: index})
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -37,6 +38,9 @@ const (
 // maxConcurrentRestores also bounds the cores that a new host takes from its peers, each of which spends half of one
 // on a transfer.
 const maxConcurrentRestores = 4
+
+// changeIntervalPerShard separates two reports of changed phases by about one tick on a host with limits.MaxShardCount.
+const changeIntervalPerShard = 25 * time.Microsecond
 
 var storeByKind = map[cluster.StoreKind]genpinv1.Store{
 	cluster.StoreFeature:  genpinv1.Store_STORE_FEATURE,
@@ -98,6 +102,8 @@ type Host struct {
 	// firstDirective has the version of the placement that applied when the process started.
 	firstDirective atomic.Pointer[genpinv1.HostDirective]
 
+	// shardChanged, of capacity 1, has runShardChanges call handleChange.
+	shardChanged chan struct{}
 	// changeMutex orders the updates of durableGeneration and of the node's health.
 	changeMutex sync.Mutex
 	// durableGeneration is the lowest among the shards that keep up. advanced is notified after it is set.
@@ -114,6 +120,7 @@ func newHost(n *node.Node, storage Storage) *Host {
 		supersededBudget: uint64(n.Config.GetHistoryBudget(n.Spec.Store)),
 		directiveArrived: make(chan struct{}, 1),
 		splitTicked:      make(chan struct{}, 1),
+		shardChanged:     make(chan struct{}, 1),
 	}
 	for _, index := range n.Spec.Shards {
 		h.configuredShards = append(h.configuredShards, uint32(index))
@@ -129,7 +136,7 @@ func newHost(n *node.Node, storage Storage) *Host {
 	h.environment = &shard.Environment{
 		Node:             n,
 		FollowOutbox:     h.scheduler.followOutbox,
-		HandleChange:     h.handleChange,
+		HandleChange:     func() { wait.Notify(h.shardChanged) },
 		FindAncestor:     h.findAncestor,
 		HandleSplitCount: h.learnSplitCount,
 		RestorePermits:   semaphore.NewWeighted(maxConcurrentRestores),
@@ -164,7 +171,7 @@ func Run(ctx context.Context, n *node.Node, storage Storage) (err error) {
 		h.startShard(groupContext, group, held)
 	}
 	group.Go(func() error { return h.runPlacement(groupContext, group) })
-	for _, run := range []func(context.Context) error{n.Serve, h.scheduler.run, h.ticker.run, h.reporter.runCalls, h.runBackups, h.runSpaceChecks} {
+	for _, run := range []func(context.Context) error{n.Serve, h.scheduler.run, h.ticker.run, h.reporter.runCalls, h.runBackups, h.runSpaceChecks, h.runShardChanges} {
 		group.Go(func() error { return run(groupContext) })
 	}
 	if err := group.Wait(); ctx.Err() == nil {
@@ -200,6 +207,16 @@ func (h *Host) openInitialShards() error {
 		if _, err := h.openShard(id, true); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// runShardChanges handles the changes of phase that are close in time together. A call of handleChange visits and reports
+// every shard, and all shards change their phases at about the same time.
+func (h *Host) runShardChanges(ctx context.Context) error {
+	for wait.Receive(ctx, h.shardChanged) == nil {
+		h.handleChange()
+		_ = wait.Sleep(ctx, time.Duration(len(h.shards.Load().held))*changeIntervalPerShard)
 	}
 	return nil
 }

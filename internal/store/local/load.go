@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -147,14 +148,21 @@ func (d *Disk) replayLog(ctx context.Context, loads map[uint32]*loadResult) erro
 	}
 	var err error
 	if !d.log.hasBeenOpened() {
+		// unreached are the shards whose checkpoints follow all records so far.
+		unreached := slices.SortedFunc(slices.Values(replayed), func(a, b *loadResult) int {
+			return cmp.Compare(a.checkpoint.mark.position, b.checkpoint.mark.position)
+		})
+		var byteCount int64
 		err = d.log.open(func(start logMark, record []byte) error {
-			for _, load := range replayed {
-				if start.position < load.checkpoint.mark.position {
-					load.checkpoint.mark.byteCount = start.byteCount + int64(len(record))
-				}
+			for ; len(unreached) > 0 && unreached[0].checkpoint.mark.position <= start.position; unreached = unreached[1:] {
+				unreached[0].checkpoint.mark.byteCount = byteCount
 			}
+			byteCount += int64(len(record))
 			return dispatchRecord(start, record)
 		})
+		for _, load := range unreached {
+			load.checkpoint.mark.byteCount = byteCount
+		}
 	} else if len(replayed) > 0 {
 		err = d.log.scan(dispatchRecord)
 	}

@@ -24,6 +24,7 @@ func (b *Backend) restoreData(ctx context.Context, state *genpinv1.ReplicaState,
 	if err := b.resetEngine(); err != nil {
 		return err
 	}
+	hadCheckpoint := b.getCheckpoint() != nil
 	if err := b.discardCheckpoint(); err != nil {
 		return err
 	}
@@ -32,9 +33,11 @@ func (b *Backend) restoreData(ctx context.Context, state *genpinv1.ReplicaState,
 			return err
 		}
 	}
-	// The new checkpoint may need the space of the discarded one's log.
-	if err := b.disk.trimLog(); err != nil {
-		return err
+	// The new checkpoint may need the space of the discarded one's log. Trimming visits every shard, and all of a new host's get here.
+	if hadCheckpoint {
+		if err := b.disk.trimLog(); err != nil {
+			return err
+		}
 	}
 	if err := b.data.setSchema(state.Control); err != nil {
 		return err

@@ -172,16 +172,18 @@ func (c *Cluster) WaitForPhase(name string, phase genpinv1.ReplicaPhase) *genpin
 	return c.WaitForReport(name, phase.String(), func(report *genpinv1.ReplicaReport) bool { return report.Phase == phase })
 }
 
+// GetReportCount returns the number of reports that the leader has received.
+func (c *Cluster) GetReportCount() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.leader.reportCount
+}
+
 // WaitForMoreReports waits until the leader has received count further reports.
 func (c *Cluster) WaitForMoreReports(count int) {
 	c.t.Helper()
-	getReportCount := func() int {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		return c.leader.reportCount
-	}
-	target := getReportCount() + count
-	c.WaitUntil("further reports arrive", func() bool { return getReportCount() >= target })
+	target := c.GetReportCount() + count
+	c.WaitUntil("further reports arrive", func() bool { return c.GetReportCount() >= target })
 }
 
 type fakeCoordinator struct {
