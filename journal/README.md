@@ -172,3 +172,4 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Bugs of other systems, as tests](bugs-of-other-systems.md)
 - [Following the manual as a new reader](manual-reader.md)
 - [Leads that did not become bugs](leads.md)
+- [Caveats that a review collected](open-items.md)
