@@ -37,4 +37,5 @@ These changes are not in the patch. Another model compared them with the origina
 | `debezium_texts_differ` (K1421) | None | It skips each type that the manual names, so it shows nothing about those |
 | `resumed_load_overwrites_live_write` (K1352) | Its setup declares the group `billing` before the load | The same assertion |
 | `previous_release_restores_increment_as_full_backup` (K1308) | Its setup waits for format version 5 | The same assertion |
+| `delayed_open_fences_own_capture` | It deletes each round's stream. Its next round is a new capture of the same table, which K1328's fix refuses while the former one's stream exists | The same assertion. Not checked by another model |
 | `replace_keeps_removed_document` (K1358) | None | It passes. It is the same bug as [K1151](bugs/bug-k1150-loads-and-replacements.md) |

@@ -26,8 +26,8 @@ const (
 	minWriteBytesPerSecond = 128 << 10
 	// maxRemovedCount bounds the segments that one call removes, so that the backups are listed again between calls.
 	maxRemovedCount = 128
-	// cachedSegmentCount segments stay in memory until the next listing, for subscribers that are near each other.
-	cachedSegmentCount = 4
+	// maxCachedBytes of segments stay in memory until the next listing, for subscribers that are near each other or return.
+	maxCachedBytes = 128 << 20
 )
 
 // HeadGetter returns the newest generation that a node knows, and its lineage.
@@ -64,6 +64,8 @@ type Archive struct {
 type cachedSegment struct {
 	*outboxpb.ArchiveSegment
 	shards []int
+	// byteCount includes the first read of the object, which the segment may alias.
+	byteCount int
 }
 
 // New returns the archive of an outbox set. It does no I/O.
@@ -300,11 +302,15 @@ func (a *Archive) readIntoCache(historyID uint64, key backup.Segment, shards []i
 	if err != nil {
 		return cachedSegment{}, err
 	}
+	loaded.byteCount = proto.Size(loaded.ArchiveSegment) + prefixBytes
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if len(a.cache) == cachedSegmentCount {
-		a.cache = slices.Delete(a.cache, 0, 1)
+	firstKept := len(a.cache)
+	for byteCount := loaded.byteCount; firstKept > 0; firstKept-- {
+		if byteCount += a.cache[firstKept-1].byteCount; byteCount > maxCachedBytes {
+			break
+		}
 	}
-	a.cache = append(a.cache, loaded)
+	a.cache = append(slices.Delete(a.cache, 0, firstKept), loaded)
 	return loaded, nil
 }

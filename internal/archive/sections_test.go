@@ -118,8 +118,11 @@ func TestSubscriberDownloadsOnlyItsShards(t *testing.T) {
 	segment := newSegmentWithLists(format.V5, 60_000)
 	segmentBytes := len(addSegment(t, a, segment).data)
 
-	for shard := range testShardCount {
-		requireShards(t, a, segment, shard)
+	// The second round is that of subscribers which gave up, and return (K1820).
+	for range 2 {
+		for shard := range testShardCount {
+			requireShards(t, a, segment, shard)
+		}
 	}
 	require.LessOrEqual(t, downloadedBytes.Load(), int64(segmentBytes+testShardCount*prefixBytes))
 
