@@ -203,8 +203,9 @@ func (s *Sweeper) deleteOwnLeftovers(
 		return addEvents(ctx, key.NewDelete())
 	})
 	if err == nil && deletedCount > 0 && sumDistinctDigests(ownedDigests) != s.savedDigest {
-		return 0, fmt.Errorf("another producer has added or deleted items whose ids fit the mapping of stream %q, so the %d that no row gives, such as %s, "+
-			"may include that producer's; move its items to other ids, or pass --replace-existing-items to delete all such items",
+		return 0, fmt.Errorf("the items whose ids fit the mapping are not those that stream %q has saved: an erasure or a delete has removed some whose rows "+
+			"stayed, or another producer has added some, which may be among the %d that no row gives, such as %s; move any such producer's items "+
+			"to other ids, and pass --replace-existing-items to delete all that no row gives",
 			s.sink.Mapping.Name, deletedCount, lastDeleted)
 	}
 	return deletedCount, err

@@ -100,3 +100,34 @@ func TestRowWhoseColumnsMayHaveOtherNamesCausesACopy(t *testing.T) {
 	c.waitForSource()
 	assert.Equal(t, newScore(3.0), f.readFeatures("c-1"))
 }
+
+// K1401
+func TestDDLThatKeepsKeysAndRowsCausesNoCopy(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, `CREATE TABLE scores (id int NOT NULL, score float8); CREATE UNIQUE INDEX scores_id ON scores (id);
+		ALTER TABLE scores REPLICA IDENTITY FULL; INSERT INTO scores VALUES (1, 0); CREATE ROLE analyst;
+		CREATE TABLE older (id int PRIMARY KEY, embedding vector(1) NOT NULL);
+		CREATE TABLE notes (LIKE older INCLUDING ALL) PARTITION BY LIST (id); CREATE TABLE notes_1 PARTITION OF notes FOR VALUES IN (1);
+		ALTER TABLE older REPLICA IDENTITY FULL; ALTER TABLE notes_1 REPLICA IDENTITY FULL; INSERT INTO notes VALUES (1, '[1]')`)
+	c := f.startCapture(scoresMapping + "- table: notes\n  documents: [{id: 'n-{id}', vector: embedding}]\n")
+	c.waitForSource()
+	for _, migration := range []string{
+		"ALTER TABLE scores ADD PRIMARY KEY USING INDEX scores_id",
+		"REINDEX INDEX CONCURRENTLY scores_id",
+		"GRANT SELECT (embedding) ON notes TO analyst; ALTER TABLE notes ALTER embedding SET DEFAULT '[2]'",
+		"ALTER TABLE notes ATTACH PARTITION older FOR VALUES IN (2)",
+		"INSERT INTO notes VALUES (2)",
+	} {
+		f.executeSQL(migration)
+		c.waitForSource()
+		require.Equal(t, 1, f.countCopies(), migration)
+	}
+	assert.ElementsMatch(t, []string{"n-1", "n-2"}, f.listDocumentIDs())
+
+	f.executeSQL("CREATE TABLE filled (LIKE older INCLUDING ALL); CREATE TABLE notes_4 PARTITION OF notes FOR VALUES IN (4)",
+		"ALTER TABLE filled REPLICA IDENTITY FULL; ALTER TABLE notes_4 REPLICA IDENTITY FULL")
+	c.waitForSource()
+	f.executeSQL("INSERT INTO filled VALUES (3, '[3]'); ALTER TABLE notes ATTACH PARTITION filled FOR VALUES IN (3)")
+	c.waitForSource()
+	assert.ElementsMatch(t, []string{"n-1", "n-2", "n-3"}, f.listDocumentIDs())
+}

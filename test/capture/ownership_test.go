@@ -54,6 +54,22 @@ func TestLaterCopyDeletesItemsOfAnotherProducerOnlyOnRequest(t *testing.T) {
 	assert.Empty(t, f.listDocumentIDs())
 }
 
+// K1400. This test is expected to fail, and is skipped if it does.
+func TestCopyContinuesAfterADeleteOfAnItemWhoseRowStays(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fixtureOptions{}, articlesSQL)
+	f.startCapture(articlesMapping).waitForSource()
+	_, err := f.client.Append(t.Context(), &genpinv1.Event{Change: &genpinv1.Event_RetractDocument{RetractDocument: &genpinv1.RetractDocument{Id: "b"}}})
+	require.NoError(t, err)
+	f.executeSQL("TRUNCATE articles")
+	isStopped := func() bool { return strings.Contains(f.log.String(), "capture has stopped") }
+	f.waitUntil("capture removes the documents or stops", func() bool { return isStopped() || len(f.listDocumentIDs()) == 0 })
+	if isStopped() {
+		require.Contains(t, f.log.String(), "an erasure or a delete")
+		t.Skip("expected failure: capture has stopped")
+	}
+}
+
 // Rows with a NULL or zero vector have no document, so their updates and deletes must not change the digest of the
 // keys.
 func TestCopyRecognizesItsOwnItemsAfterRowsWithoutAnItem(t *testing.T) {

@@ -5,7 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -177,8 +177,7 @@ func (a *attempt) checkCluster(ctx context.Context, current *catalog) error {
 	if err := a.CheckSchema(ctx, current.listBindings()); err != nil {
 		return err
 	}
-	next, err := current.newManifest()
-	if err != nil {
+	if _, err := current.newManifest(); err != nil {
 		return err
 	}
 	encoded, err := a.FetchCheckpoint(ctx)
@@ -189,8 +188,8 @@ func (a *attempt) checkCluster(ctx context.Context, current *catalog) error {
 	if err != nil {
 		return fmt.Errorf("stream %q: %w; set another name in the mapping file", a.Mapping.Name, err)
 	}
-	a.IsMappingUnchanged = maps.EqualFunc(saved.manifest.tables, next.tables, func(first, second tableRecord) bool {
-		return first.Version.Definition == second.Version.Definition
+	a.IsMappingUnchanged = len(saved.manifest.tables) == len(current.tables) && !slices.ContainsFunc(current.tables, func(table *sourceTable) bool {
+		return !table.hasDefinition(saved.manifest.tables[table.root.quotedName].Version.Definition)
 	})
 	return a.fetchSlotName(ctx)
 }

@@ -34,6 +34,7 @@
 //   - it is replaced, or leaves the publication and returns;
 //   - a mapped column is replaced or rewritten, a value of its enum is renamed, or the unique key of an id is replaced;
 //   - a mapped column is altered together with a rewrite of its table, or with added or dropped columns on both sides of it;
+//   - it is rewritten, also by VACUUM FULL, and the publication does not list it by name, so that it may have been unlogged;
 //   - a partition is truncated or rewritten, or is written by the transaction that creates it;
 //   - the slot has a row that lacks a needed value.
 //

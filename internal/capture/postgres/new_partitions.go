@@ -56,10 +56,10 @@ func (a *attempt) proveNewPartitionsEmpty(ctx context.Context, current *catalog)
 	proofs := map[partitionID]emptinessProof{}
 	for _, table := range current.tables {
 		record, isSaved := a.writer.submitted.manifest.tables[table.root.quotedName]
-		if !isSaved || !record.Version.Members.isPrefixOf(table.listMemberEntries()) {
+		if !isSaved {
 			continue
 		}
-		newMembers := table.members[record.Version.Members.Count:]
+		newMembers, _ := table.listNewMembers(record.Version.Members) // It is empty if the table needs a copy.
 		for _, leaf := range listLeaves(newMembers) {
 			id := a.getPartitionID(table, leaf)
 			proof, isProved := a.emptinessProofs[id]

@@ -77,7 +77,8 @@ func newPlan(saved manifest, current *catalog, evidence planEvidence) *plan {
 			planned.copyCause = "a node mapping or document mapping that its ids can fit has changed"
 		}
 		if planned.copyCause == "" {
-			planned.copyCause = planned.setEmptinessProofs(table.members[record.Version.Members.Count:], evidence)
+			newMembers, _ := table.listNewMembers(record.Version.Members) // findCopyCause has checked the others.
+			planned.copyCause = planned.setEmptinessProofs(newMembers, evidence)
 		}
 		if planned.copyCause != "" {
 			continue

@@ -29,6 +29,8 @@ type relation struct {
 	mismatch error
 	// vectorIndexes are those of the table's columns whose previous value tells whether a row had a document.
 	vectorIndexes []int
+	// requiredIndexes are those of the other vectors. Each old row counts as having had their documents.
+	requiredIndexes []int
 }
 
 func listIdentityColumns(message *pglogrepl.RelationMessage) (names []string) {
@@ -59,8 +61,12 @@ func newRelation(
 		}
 	}
 	for _, use := range table.binding.ListColumnUses() {
-		if use.VectorColumn != "" && !table.assumesDocument(use.VectorColumn) {
-			r.vectorIndexes = append(r.vectorIndexes, table.findColumn(use.VectorColumn))
+		switch index := table.findColumn(use.VectorColumn); {
+		case use.VectorColumn == "":
+		case table.assumesDocument(use.VectorColumn):
+			r.requiredIndexes = append(r.requiredIndexes, index)
+		default:
+			r.vectorIndexes = append(r.vectorIndexes, index)
 		}
 	}
 	return r
@@ -99,6 +105,11 @@ func (c *rowConverter) appendEvents(events []*genpinv1.Event, r *relation, messa
 	}
 	if err := r.markUnavailableValues(oldRow, newRow, hasOldTuple); err != nil {
 		return nil, 0, r.table.Errorf("%w", err)
+	}
+	for _, index := range r.requiredIndexes {
+		if newRow != nil && newRow[index].State == mapping.Null {
+			return nil, 0, r.table.Errorf("the slot has a NULL in column %q, which has allowed it for a time", r.table.attributes[index].name)
+		}
 	}
 	if isBeforePlan {
 		if err := errors.Join(r.checkLabels(oldRow), r.checkLabels(newRow)); err != nil {

@@ -56,6 +56,8 @@ type member struct {
 	typeRowVersion string
 	// parentRowVersion changes when the relation is attached.
 	parentRowVersion string
+	// attachmentAge is the age of the newest parentRowVersion up to the root, whose own is the highest.
+	attachmentAge int32
 
 	// columnRows is set only for the root.
 	columnRows      columnRows
@@ -84,8 +86,8 @@ type attribute struct {
 // uniqueKey is a unique index that covers all rows and is checked immediately.
 type uniqueKey struct {
 	// oid is that of the constraint, which REINDEX CONCURRENTLY keeps, or else of the index.
-	oid     uint32
-	columns []string
+	oid, indexOID uint32
+	columns       []string
 }
 
 type usedType struct {
@@ -128,13 +130,14 @@ func (s *source) describeTable(ctx context.Context, mapped *mapping.Table, p *pu
 }
 
 func (s *source) describeMembers(ctx context.Context, table *sourceTable, p *publication) (err error) {
-	rows, _ := s.connection.Query(ctx, `WITH RECURSIVE tree (oid, parent_row_version) AS (
-			SELECT c.oid, '' FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = $2
+	rows, _ := s.connection.Query(ctx, `WITH RECURSIVE tree (oid, parent_row_version, attachment_age) AS (
+			SELECT c.oid, '', 2147483647 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE nspname = $1 AND relname = $2
 			UNION
-			SELECT inhrelid, i.xmin::text FROM tree JOIN pg_inherits i ON inhparent = tree.oid WHERE NOT inhdetachpending)
+			SELECT inhrelid, i.xmin::text, CASE WHEN age(i.xmin) < 0 THEN attachment_age ELSE least(attachment_age, age(i.xmin)) END
+			FROM tree JOIN pg_inherits i ON inhparent = tree.oid WHERE NOT inhdetachpending)
 		SELECT c.oid, nspname, relname, relkind::text, relpersistence = 'p', relispartition, relhassubclass AND relkind = 'r',
 			row_security_active(c.oid), reltoastrelid <> 0, relfilenode,
-			c.xmin::text, n.xmin::text, coalesce((SELECT xmin::text FROM pg_type WHERE oid = reltype), ''), parent_row_version,
+			c.xmin::text, n.xmin::text, coalesce((SELECT xmin::text FROM pg_type WHERE oid = reltype), ''), parent_row_version, attachment_age,
 			ARRAY(SELECT xmin::text::bigint
 					* CASE WHEN NOT attisdropped AND (attgenerated = '' OR attgenerated = 's' AND $4) THEN 1 ELSE -1 END
 				FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 AND parent_row_version = '' ORDER BY attnum),
@@ -153,7 +156,7 @@ func (s *source) describeMembers(ctx context.Context, table *sourceTable, p *pub
 		var schemaName, name string
 		err := row.Scan(&m.oid, &schemaName, &name, &m.kind, &m.isLogged, &m.isPartition, &m.hasInheritanceFlag,
 			&m.hasRowSecurity, &m.hasToastTable, &m.fileNode,
-			&m.rowVersion, &m.schemaRowVersion, &m.typeRowVersion, &m.parentRowVersion,
+			&m.rowVersion, &m.schemaRowVersion, &m.typeRowVersion, &m.parentRowVersion, &m.attachmentAge,
 			(*[]int64)(&m.columnRows), &m.identityColumns, &m.generationExpressions,
 			&m.publicationEntry, &m.schemaPublicationEntry, &m.hasPublicationFilter)
 		m.quotedName = quoteIdentifier(schemaName, name)
@@ -211,14 +214,14 @@ func (s *source) describeUniqueKeys(ctx context.Context, table *sourceTable) (er
 		}
 	}
 	rows, _ := s.connection.Query(ctx, `SELECT
-			coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid),
+			coalesce((SELECT oid FROM pg_constraint WHERE conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')), indexrelid), indexrelid,
 			ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[:indnkeyatts - 1]))
 		FROM pg_index WHERE indrelid = $1 AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
 			AND NOT EXISTS (SELECT FROM unnest(indkey::int2[], indclass::oid[]) key (number, class)
 				WHERE number = ANY ($2::int2[]) AND (SELECT typname FROM pg_type WHERE oid = (SELECT opcintype FROM pg_opclass WHERE oid = class)) <> 'citext')
 		ORDER BY 1`, table.root.oid, caselessNumbers)
 	table.uniqueKeys, err = pgx.CollectRows(rows, func(row pgx.CollectableRow) (key uniqueKey, err error) {
-		err = row.Scan(&key.oid, &key.columns)
+		err = row.Scan(&key.oid, &key.indexOID, &key.columns)
 		return key, err
 	})
 	return err
@@ -307,10 +310,20 @@ func (t *sourceTable) mayLackDocument(vectorColumn string) bool {
 
 // findUniqueKey returns the OID of the oldest unique key that columns include, or 0.
 func (t *sourceTable) findUniqueKey(columns []string) uint32 {
+	return t.findUniqueKeyBefore(columns, 0)
+}
+
+// findUniqueKeyBefore is findUniqueKey at a time when the constraints from newConstraintOID on were only indexes. With 0, none is.
+func (t *sourceTable) findUniqueKeyBefore(columns []string, newConstraintOID uint32) (oldest uint32) {
 	for _, key := range t.uniqueKeys {
-		if !slices.ContainsFunc(key.columns, func(name string) bool { return !slices.Contains(columns, name) }) {
-			return key.oid
+		if slices.ContainsFunc(key.columns, func(name string) bool { return !slices.Contains(columns, name) }) {
+			continue
 		}
+		oid := key.oid
+		if newConstraintOID != 0 && oid >= newConstraintOID {
+			oid = key.indexOID
+		}
+		oldest = min(cmp.Or(oldest, oid), oid)
 	}
-	return 0
+	return oldest
 }

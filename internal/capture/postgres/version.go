@@ -1,8 +1,10 @@
 package postgres
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/cespare/xxhash/v2"
@@ -48,34 +50,64 @@ func (v listVersion) isPrefixOf(entries []string) bool {
 	return v.Count <= len(entries) && v == newListVersion(entries[:v.Count])
 }
 
-func (t *sourceTable) getVersion(p *publication) tableVersion {
+// definitionForm selects one of the forms in which a checkpoint can have the same definition.
+type definitionForm struct {
+	// newConstraintOID is 0, or the lowest OID of a constraint that ADD ... USING INDEX may have put on its index since.
+	newConstraintOID uint32
+	// hasVectorVersions is set in the form of earlier releases.
+	hasVectorVersions bool
+}
+
+func (t *sourceTable) hashDefinition(form definitionForm) uint64 {
 	definition := []any{conversionVersion, t.FormatDefinition(), t.root.oid}
 	if reservations := t.FormatReservations(); reservations != "" {
 		definition = append(definition, reservations)
 	}
-	var columns, names []any
 	for _, attribute := range t.attributes {
 		if attribute.isUsed {
 			definition = append(definition, attribute.number, attribute.name, attribute.typeOID)
-			columns = append(columns, attribute.rowVersion)
 		}
 	}
 	for _, used := range t.types {
 		definition = append(definition, used.oid, used.format)
 	}
 	for _, use := range t.binding.ListColumnUses() {
-		definition = append(definition, t.findUniqueKey(use.UniqueColumns))
-		// Without the previous vector, the slot's rows count as having had a document, so the column must never have
-		// allowed NULL.
-		if use.VectorColumn != "" && t.assumesDocument(use.VectorColumn) {
+		definition = append(definition, t.findUniqueKeyBefore(use.UniqueColumns, form.newConstraintOID))
+		switch {
+		case use.VectorColumn == "" || !t.assumesDocument(use.VectorColumn):
+		case form.hasVectorVersions:
 			definition = append(definition, t.attributes[t.findColumn(use.VectorColumn)].rowVersion)
+		default:
+			// A NULL in the slot shows that the column has allowed it for a time.
+			definition = append(definition, "NOT NULL")
+		}
+	}
+	return hashValues(definition...)
+}
+
+// hasDefinition reports whether saved is the Definition of t in some form.
+func (t *sourceTable) hasDefinition(saved uint64) bool {
+	newConstraintOIDs := []uint32{0}
+	for _, key := range t.uniqueKeys {
+		newConstraintOIDs = append(newConstraintOIDs, key.oid)
+	}
+	return slices.ContainsFunc(newConstraintOIDs, func(oid uint32) bool {
+		return t.hashDefinition(definitionForm{oid, false}) == saved || t.hashDefinition(definitionForm{oid, true}) == saved
+	})
+}
+
+func (t *sourceTable) getVersion(p *publication) tableVersion {
+	var columns, names []any
+	for _, attribute := range t.attributes {
+		if attribute.isUsed {
+			columns = append(columns, attribute.rowVersion)
 		}
 	}
 	for _, m := range t.members {
 		names = append(names, m.rowVersion, m.schemaRowVersion)
 	}
 	return tableVersion{
-		Definition:  hashValues(definition...),
+		Definition:  t.hashDefinition(definitionForm{}),
 		Publication: hashValues(p.oid, p.rowVersion, t.root.publicationEntry, t.root.schemaPublicationEntry),
 		Columns:     hashValues(columns...),
 		Storage:     hashValues(t.root.fileNode),
@@ -112,6 +144,25 @@ func (t *sourceTable) listMemberEntries() []string {
 	return entries
 }
 
+// listNewMembers returns the members that saved lacks, and false unless the others are exactly those of saved. The new ones
+// have the highest OIDs or, if an older table was attached, the latest attachments.
+func (t *sourceTable) listNewMembers(saved listVersion) (newMembers []*member, hasSavedMembers bool) {
+	if saved.Count > len(t.members) {
+		return nil, false
+	}
+	byAttachment := slices.SortedStableFunc(slices.Values(t.members), func(x, y *member) int { return cmp.Compare(y.attachmentAge, x.attachmentAge) })
+	for _, ordered := range [][]*member{t.members, byAttachment} {
+		var entries []string
+		for _, m := range slices.SortedFunc(slices.Values(ordered[:saved.Count]), func(x, y *member) int { return cmp.Compare(x.oid, y.oid) }) {
+			entries = append(entries, t.formatMemberEntry(m))
+		}
+		if newListVersion(entries) == saved {
+			return ordered[saved.Count:], true
+		}
+	}
+	return nil, false
+}
+
 // formatMemberEntry returns what must stay the same for the slot to have every change of the rows of m.
 func (t *sourceTable) formatMemberEntry(m *member) string {
 	// Only the root's entries in the publication apply.
@@ -140,7 +191,7 @@ func (t *sourceTable) formatMemberEntry(m *member) string {
 // findCopyCause returns why the slot cannot lead from the items at version saved to those of t, or "".
 func (t *sourceTable) findCopyCause(saved, current tableVersion) string {
 	switch {
-	case saved.Definition != current.Definition:
+	case saved.Definition != current.Definition && !t.hasDefinition(saved.Definition):
 		return "the table was replaced, or its mapping, mapped columns or unique key changed"
 	case saved.Publication != current.Publication:
 		return "the publication changed"
@@ -152,7 +203,8 @@ func (t *sourceTable) findCopyCause(saved, current tableVersion) string {
 		return "a mapped column was altered, and the table was rewritten"
 	case !saved.Labels.isPrefixOf(t.listLabelEntries()):
 		return "a value of an enum was renamed"
-	case !saved.Members.isPrefixOf(t.listMemberEntries()):
+	}
+	if _, hasSavedMembers := t.listNewMembers(saved.Members); !hasSavedMembers {
 		return "a partition was attached or detached, or the table or a partition was truncated or rewritten"
 	}
 	return ""

@@ -33,6 +33,7 @@ const digestQuery = `WITH watched (id, row_version, writer) AS (
 		UNION ALL SELECT 'attribute', xmin, CASE WHEN attrelid = ANY ($3) THEN xmax END FROM pg_attribute WHERE attrelid = ANY ($2::oid[] || $3)
 		UNION ALL SELECT inhrelid::text, xmin, NULL FROM pg_inherits WHERE inhparent = ANY ($1)
 		UNION ALL SELECT indexrelid::text, xmin, NULL FROM pg_index WHERE indrelid = ANY ($1)
+		UNION ALL SELECT oid::text, xmin, NULL FROM pg_constraint WHERE conrelid = ANY ($2) AND contype IN ('p', 'u')
 		UNION ALL SELECT oid::text, xmin, NULL FROM pg_attrdef WHERE adrelid = ANY ($1)
 		UNION ALL SELECT oid::text, xmin, xmax FROM pg_enum WHERE enumtypid = ANY ($4::oid[])
 		UNION ALL SELECT oid::text, xmin, xmax FROM pg_publication WHERE oid = $5
