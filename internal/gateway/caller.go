@@ -40,6 +40,8 @@ type caller struct {
 	isClosed   atomic.Bool
 	// inboxCount reads wait for a step of their loop. released is notified when it falls below maxInboxReads.
 	inboxCount atomic.Int64
+	// unaryCount reads of unary calls are in the loops.
+	unaryCount atomic.Int64
 	// undecodedShare belongs to the largeWorkLock.
 	undecodedShare admission.Share
 

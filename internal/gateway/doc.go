@@ -73,7 +73,7 @@
 // simulated cluster. A loop has no goroutine. The goroutine that has an input runs a step and writes the output, or
 // leaves the input to the one that is running a step. So a read changes threads only where it waits for the network.
 // The loopPool runs as many loops as the load needs (package scaling), and spreads each stream's reads over them. They
-// share only the caches.
+// share only the caches. During one caller's burst, a spare loop lets the reads of light callers pass it.
 //
 // This package has the I/O: the public services, the connections to other nodes, and the discovery of routes.
 package gateway

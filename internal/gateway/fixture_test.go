@@ -69,6 +69,8 @@ type fixture struct {
 	// omitsStamps makes extendSchema act as before format version 4.
 	omitsStamps      bool
 	schemaFetchCount int
+	// lookupTime is what each lookup takes. Like a host, a replica answers the batches of one stream in order.
+	lookupTime time.Duration
 }
 
 // newFixture publishes generation 1, which is empty.
@@ -323,7 +325,9 @@ func (s *fakeStore) Read(stream genpinv1.StoreService_ReadServer) error {
 			s.reportSchema(response, search.Generation)
 			response.Searches = append(response.Searches, result)
 		}
+		delay := time.Duration(len(request.Lookups)) * s.lookupTime
 		s.mutex.Unlock()
+		time.Sleep(delay)
 		if err := stream.Send(response); err != nil {
 			return err
 		}

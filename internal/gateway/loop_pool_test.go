@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
@@ -95,4 +97,50 @@ func TestLoopsKeepTheirReadsDuringAnOutageThatAffectsThemAll(t *testing.T) {
 	require.Equal(t, 2, countSelected(false, false))
 	require.Equal(t, 1, countSelected(false, true))
 	require.Equal(t, 2, countSelected(true, true))
+}
+
+// K112
+func TestReadPassesTheBurstOfAnotherCaller(t *testing.T) {
+	nodetest.Simulate(t, func(t *testing.T) {
+		const burstCount, maxLatency = 2000, 20 * time.Millisecond
+		f := newFixture(t)
+		f.publish(newRoundEvents(1)...)
+		request := parseRequest(`{"walk": {"start_node_id": "ann"}}`)
+		f.requireRead(request)
+		f.update(func() { f.lookupTime = 2 * time.Millisecond })
+		var burst sync.WaitGroup
+		burst.Go(func() {
+			results, err := f.readBatch(request, burstCount)
+			assert.NoError(t, err)
+			for _, result := range results {
+				assert.Nil(t, result.Error)
+			}
+		})
+		defer burst.Wait()
+		for range 10 {
+			time.Sleep(100 * time.Millisecond)
+			start := time.Now()
+			f.requireRead(request)
+			require.LessOrEqual(t, time.Since(start), maxLatency)
+		}
+	})
+}
+
+func TestSpareLoopTakesOnlyLightCallersAsFarAsItHasRoom(t *testing.T) {
+	pool := &loopPool{metrics: &metrics{loops: prometheus.NewGauge(prometheus.GaugeOpts{})}}
+	first, second := new(driver), new(driver)
+	pool.selected.Store(&[]*driver{first})
+	pool.members = []*poolMember{{driver: first, hasConfirmed: true}, {driver: second, hasConfirmed: true}}
+	c := new(caller)
+	require.Same(t, first, pool.selectDriver(c, 0))
+	require.Same(t, first, pool.selectDriver(c, burstReadCount))
+	require.Same(t, first, pool.selectDriver(c, lightReadCount))
+
+	pool.updateMember(func() { pool.members[1].readCount = maxSpareReads })
+	require.Same(t, first, pool.selectDriver(c, 0))
+	pool.updateMember(func() { pool.members[1].readCount = 0 })
+	for range maxSpareSelections {
+		require.Same(t, second, pool.selectDriver(c, 0))
+	}
+	require.Same(t, first, pool.selectDriver(c, 0))
 }

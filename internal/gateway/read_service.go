@@ -179,7 +179,8 @@ func (s *readService) fetchSchema(ctx context.Context, r *read.Read) {
 }
 
 func (s *readService) awaitRead(ctx context.Context, c *caller, r *read.Read) {
-	driver := s.loops.selectDriver(c)
+	driver := s.loops.selectDriver(c, c.unaryCount.Add(1)-1)
+	defer c.unaryCount.Add(-1)
 	driver.submitReads(c, driver.isOverloaded.Load(), r)
 	select {
 	case <-r.Done:

@@ -117,7 +117,7 @@ func (r *readStream) receiveRequests() error {
 		}
 		if !hasBufferedMessage {
 			r.gateDelay = r.service.gate.waitForTurn(r.stream.Context(), turn)
-			r.driver = r.service.loops.selectDriver(r.caller)
+			r.driver = r.service.loops.selectDriver(r.caller, r.unansweredCount.Load())
 		}
 		if err := r.decodeMessage(message); err != nil {
 			r.submitBatch()
@@ -148,7 +148,7 @@ func (r *readStream) decodeMessage(message []byte) error {
 		}
 		if len(r.batch) == submitBatchSize {
 			r.submitBatch()
-			r.driver = r.service.loops.selectDriver(r.caller)
+			r.driver = r.service.loops.selectDriver(r.caller, r.unansweredCount.Load())
 		}
 	}
 	if requests.IsMalformed {
