@@ -104,7 +104,6 @@ const (
 	// MaxEntities bounds the entities whose features one read returns.
 	MaxEntities         = 100
 	MaxFetchedDocuments = 1000
-	MaxOwnDocumentBytes = 16 << 20 // of one owner's documents and searched vectors, in one search
 	MaxFilters          = 32
 	MaxFilterValues     = 65536
 	MaxComparisons      = 64 // of one predicate
@@ -128,7 +127,7 @@ const (
 	MaxHiddenEdgesPerPage  = 100_000  // ... or after this many edges to missing nodes
 	MaxExecutingReads      = 512      // above it, clients with more than an equal share are queued
 	MaxReadsInTransit      = 3584     // execute beside those, if the round trip to the stores is long
-	MaxReadWorkBytes       = 1 << 20  // a read whose request and results exceed it is a large read
+	MaxReadWorkBytes       = 1 << 20  // a read whose request, results and computation exceed it is a large read
 	MaxExecutingLargeReads = 4
 	MaxStalledLargeReads   = 8                      // keep their results while they wait for a failing shard
 	MaxRequestedWalkRows   = 8192                   // of large rounds; above it, clients with more than an equal share wait

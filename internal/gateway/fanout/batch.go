@@ -94,12 +94,16 @@ func (r *Router[T]) releaseBatch(b *batch[T]) {
 }
 
 func (r *Router[T]) addToBatch(h *host[T], q *query[T]) {
-	b := h.open
+	open := &h.open
+	if q.kind == searchKind && q.tag.HasHeavySearch() {
+		open = &h.openHeavy
+	}
+	b := *open
 	// A lookup may need nearly a whole response, so it does not join a batch that it would take past the limit.
 	if b == nil || b.resultBytes+q.resultBytes > maxBatchResultBytes {
 		b = r.newBatch(h)
 		b.oldestStart = r.now
-		h.open = b
+		*open = b
 		r.unsent = append(r.unsent, b)
 	}
 	b.message = append(b.message, q.encoded...)
@@ -110,7 +114,7 @@ func (r *Router[T]) addToBatch(h *host[T], q *query[T]) {
 		b.searchDeadline = max(b.searchDeadline, q.tag.GetDeadline())
 	}
 	if len(b.message) >= maxBatchBytes || b.resultBytes >= maxBatchResultBytes || len(b.queries[q.kind]) == maxBatchQueries[q.kind] {
-		h.open = nil
+		*open = nil
 	}
 }
 
@@ -131,6 +135,9 @@ func (r *Router[T]) sendBatch(b *batch[T]) {
 	h := b.host
 	if h.open == b {
 		h.open = nil
+	}
+	if h.openHeavy == b {
+		h.openHeavy = nil
 	}
 	if h.unansweredCount == 0 {
 		h.silentSince = r.now

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,11 +13,15 @@ import (
 	"github.com/bilmora/genpin/internal/storewire"
 )
 
-type liveTag struct{}
+type liveTag struct {
+	deadline time.Duration
+	isHeavy  bool
+}
 
-func (liveTag) IsLive() bool                { return true }
-func (liveTag) GetStartTime() time.Duration { return 0 }
-func (liveTag) GetDeadline() time.Duration  { return 0 }
+func (liveTag) IsLive() bool                 { return true }
+func (liveTag) GetStartTime() time.Duration  { return 0 }
+func (l liveTag) GetDeadline() time.Duration { return l.deadline }
+func (l liveTag) HasHeavySearch() bool       { return l.isHeavy }
 
 type silentLink struct{}
 
@@ -40,4 +45,23 @@ func TestLookupThatCouldOverflowTheResponseBeginsANewBatch(t *testing.T) {
 		batchMebibytes = append(batchMebibytes, b.resultBytes>>20)
 	}
 	require.Equal(t, []int{30, 40, 2}, batchMebibytes)
+}
+
+// K1379, K1853
+func TestHeavySearchesHaveBatchesOfTheirOwnAndEachHasItsLatestDeadline(t *testing.T) {
+	config := nodetest.NewConfig(t, cluster.Shape{ReplicaCount: 1, DocumentShardCount: 1})
+	connect := func(string, string, string, func([]byte, error)) Link { return silentLink{} }
+	router := NewRouter[liveTag](config, connect, sendingHandler{}, 0)
+	for _, tag := range []liveTag{{3 * time.Second, false}, {5 * time.Second, true}, {2 * time.Second, false}, {9 * time.Second, true}} {
+		require.Equal(t, 1, router.AddSearch(tag, nil))
+	}
+	batches := slices.Clone(router.unsent)
+	router.SetTime(time.Second)
+	require.Equal(t, 2, router.SendRound(genpinv1.Store_STORE_DOCUMENT))
+	for index, expectedTimeout := range []time.Duration{2 * time.Second, 8 * time.Second} {
+		var request genpinv1.StoreReadRequest
+		require.NoError(t, request.UnmarshalVT(batches[index].message))
+		require.Len(t, request.Searches, 2)
+		require.EqualValues(t, (expectedTimeout + searchTimeoutMargin).Milliseconds(), request.SearchTimeoutMs)
+	}
 }

@@ -30,8 +30,8 @@ type host[T Tag] struct {
 	link      Link
 	proximity proximity
 
-	// open is the unsent batch that takes further queries, or nil.
-	open *batch[T]
+	// open is the unsent batch that takes further queries, or nil. openHeavy takes the heavy searches instead.
+	open, openHeavy *batch[T]
 	// sent holds the unanswered batches that may still be needed, oldest first.
 	sent []*batch[T]
 	// unansweredCount messages have been sent, and no answer has arrived since silentSince.
@@ -100,6 +100,7 @@ func (r *Router[T]) handleDisconnect(h *host[T], cause error) {
 	batches := h.sent
 	h.sent = nil
 	h.open = nil
+	h.openHeavy = nil
 	r.unsent = slices.DeleteFunc(r.unsent, func(b *batch[T]) bool {
 		if b.host == h {
 			batches = append(batches, b)

@@ -39,6 +39,8 @@ type Tag interface {
 	GetStartTime() time.Duration
 	// GetDeadline returns when the read ends at the latest.
 	GetDeadline() time.Duration
+	// HasHeavySearch reports whether the read's searches would delay the others of a batch.
+	HasHeavySearch() bool
 }
 
 // Handler receives the outcomes of live queries.
@@ -169,7 +171,7 @@ func (r *Router[T]) GetSendTime() (dueAt time.Duration, exists bool) {
 
 // SendClosedBatches sends the batches that take no further queries, and so gain nothing by waiting.
 func (r *Router[T]) SendClosedBatches() {
-	r.sendBatches(func(b *batch[T]) bool { return b.host.open != b })
+	r.sendBatches(func(b *batch[T]) bool { return b.host.open != b && b.host.openHeavy != b })
 }
 
 // FindUrgentStore returns the store of the batch that has the least slack, among those whose links are free. The priority
@@ -207,6 +209,7 @@ func (r *Router[T]) sendBatches(isSelected func(*batch[T]) bool) (messageCount i
 func (r *Router[T]) CloseBatches() {
 	for _, h := range r.hosts {
 		h.open = nil
+		h.openHeavy = nil
 	}
 }
 

@@ -37,6 +37,9 @@ func (q queryTag) GetStartTime() time.Duration { return q.read.Span.Start }
 // GetDeadline implements fanout.Tag.
 func (q queryTag) GetDeadline() time.Duration { return q.task.deadline }
 
+// HasHeavySearch implements fanout.Tag.
+func (q queryTag) HasHeavySearch() bool { return q.read.HasHeavySearch() }
+
 func (l *Loop) startAttempt(t *task, generation uint64) {
 	if t.phase != phaseNone {
 		l.backlogCount++

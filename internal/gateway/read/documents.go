@@ -11,6 +11,7 @@ import (
 	"github.com/bilmora/genpin/internal/arena"
 	"github.com/bilmora/genpin/internal/gateway/cache"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/predicate"
 	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/wire"
 )
@@ -42,6 +43,7 @@ type documents struct {
 	resultEnds []resultEnd
 	// hitLimit is the number of hits after which each of those results may end.
 	hitLimit int
+	isHeavy  bool
 	// hits and entries describe the answer's documents in order. They alias results. Before combineRankings they have
 	// vectorHitCount hits of the vector ranking, and then those of the keyword ranking.
 	vectorHitCount int
@@ -135,6 +137,7 @@ func (r *Read) buildSearch() []byte {
 func (r *Read) addSearches(search []byte, hitLimit int) {
 	query := &r.documentQuery
 	r.documents.hitLimit = hitLimit
+	r.documents.isHeavy = r.hasRanking(vectorRanking) && r.estimateSearchCost().IsHeavy()
 	search = wire.AppendVarint(search, storewire.SearchK, uint64(query.K))
 	if hitLimit < int(query.K) {
 		search = wire.AppendVarint(search, storewire.SearchHitLimit, uint64(hitLimit))
@@ -167,6 +170,27 @@ func (r *Read) addSearches(search []byte, hitLimit int) {
 		r.addSearch(vectorRanking, search)
 	}
 	r.workspace.message = wire.Recycle(search, maxPooledBufferBytes)
+}
+
+// HasHeavySearch is storewire.SearchCost.IsHeavy for the searches that the attempt has added.
+func (r *Read) HasHeavySearch() bool { return r.documents.isHeavy }
+
+func (r *Read) estimateSearchCost() storewire.SearchCost {
+	countValues := func(values []string, fromWalk *genpinv1.WalkProperty) int {
+		if fromWalk == nil {
+			return len(values)
+		}
+		return len(values) + r.getWalker(r.getCollectingPart()).GetCollected(r.findCollector(fromWalk)).GetCount()
+	}
+	query := &r.documentQuery
+	cost := storewire.SearchCost{IsExact: query.Exact, K: int(query.K)}
+	for _, filter := range query.Filters {
+		cost.LabelCount += countValues(filter.Values, filter.FromWalk)
+	}
+	predicate.VisitComparisons(query.Predicate, func(comparison *genpinv1.Predicate) {
+		cost.AddComparison(countValues(comparison.Values, comparison.FromWalk))
+	})
+	return cost
 }
 
 func (r *Read) addSearch(ranking int, search []byte) {

@@ -337,3 +337,20 @@ func TestOwnerOfManyDocumentsIsSearchedInRoundsWithBoundedMemory(t *testing.T) {
 		require.Greater(t, f.suspensionCount, 10, name)
 	}
 }
+
+// K1853
+func TestExactSearchesAndThoseWithManyHitsOrLabelsAreHeavy(t *testing.T) {
+	f := newOwnerStores(t)
+	isHeavy := func(query *genpinv1.DocumentQuery) bool {
+		query.Vector = []float32{1, 0}
+		return f.runAttempt(&genpinv1.GetContextRequest{Documents: query}, math.MaxInt).HasHeavySearch()
+	}
+	filter := &genpinv1.LabelFilter{Name: "a"}
+	for number := range 300 {
+		filter.Values = append(filter.Values, fmt.Sprint(number))
+	}
+	require.False(t, isHeavy(&genpinv1.DocumentQuery{K: storewire.MaxLightK}))
+	require.True(t, isHeavy(&genpinv1.DocumentQuery{K: storewire.MaxLightK + 1}))
+	require.True(t, isHeavy(&genpinv1.DocumentQuery{Exact: true}))
+	require.True(t, isHeavy(&genpinv1.DocumentQuery{Filters: []*genpinv1.LabelFilter{filter}}))
+}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/bilmora/genpin/internal/storewire"
 	"github.com/bilmora/genpin/internal/vector"
 )
 
@@ -161,7 +162,7 @@ func TestEachSlowQueryOfACallGetsAnIdleCore(t *testing.T) {
 func TestHeavyCallsDelayNoOtherCall(t *testing.T) {
 	started, proceed := make(chan struct{}), make(chan struct{})
 	s := startScheduler(t, 1, fakeSearcher{search: func(queries []vector.Query, _ vector.Parallelizer) []vector.Result {
-		if queries[0].K > maxLightK {
+		if queries[0].K > storewire.MaxLightK {
 			started <- struct{}{}
 			<-proceed
 		}

@@ -33,11 +33,6 @@ const (
 	maxLabelledValueBytes = 64 << 10
 	// maxPooledBytes keeps the memory of an unusually large result out of the pool.
 	maxPooledBytes = 1 << 20
-	// A query above maxLightK hits or maxLightLabelCount filter labels is heavy: it shares no pass with other calls.
-	maxLightK          = 100
-	maxLightLabelCount = 256
-	// A comparison of a predicate costs about as much as labelsPerComparison labels.
-	labelsPerComparison = 16
 )
 
 // Query asks for the best documents of exactly Stores. The shards field of Request is ignored.
@@ -116,15 +111,12 @@ func (p *pendingSearch) releaseToPool() {
 }
 
 func isHeavyRequest(request *genpinv1.SearchQuery) bool {
-	labelCount := 0
+	cost := storewire.SearchCost{IsExact: request.Exact || request.Trial != nil, K: int(request.K)}
 	for _, set := range request.Filters {
-		labelCount += len(set.GetLabels())
+		cost.LabelCount += len(set.GetLabels())
 	}
-	predicate.VisitComparisons(request.Predicate, func(comparison *genpinv1.Predicate) {
-		labelCount += max(len(comparison.Values), labelsPerComparison)
-	})
-	// An exact search of a vector that has a recall, and so a trial too, is much slower than those beside it.
-	return request.Exact || request.Trial != nil || request.K > maxLightK || labelCount > maxLightLabelCount
+	predicate.VisitComparisons(request.Predicate, func(comparison *genpinv1.Predicate) { cost.AddComparison(len(comparison.Values)) })
+	return cost.IsHeavy()
 }
 
 // IsQuick reports whether a Search of requests is expected to be so short that other work may wait for it.
