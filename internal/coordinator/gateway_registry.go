@@ -14,6 +14,8 @@ type confirmStream struct {
 	requestID, confirmedID atomic.Uint64
 	// retentionWindow and grantWindow are the gateway's settings, in nanoseconds.
 	retentionWindow, grantWindow atomic.Uint64
+	// loopBit and loopMask are the request's fields.
+	loopBit, loopMask atomic.Uint64
 	// checkedID is requestID at the last call of listActiveGateways.
 	checkedID uint64
 }
@@ -35,6 +37,8 @@ func (r *gatewayRegistry) addStream(gateway string) *confirmStream {
 
 // recordRequest must precede the load of the announcement that answers request.
 func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1.ConfirmRequest) {
+	stream.loopBit.Store(request.LoopBit)
+	stream.loopMask.Store(request.LoopMask)
 	stream.requestID.Store(request.Id)
 	stream.confirmedID.Store(request.ConfirmedId)
 	stream.retentionWindow.Store(request.RetentionWindowNs)
@@ -42,13 +46,15 @@ func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1
 	r.silentCheckCount.Store(0)
 }
 
-// findLongestWindows returns the longest settings of the connected gateways.
-func (r *gatewayRegistry) findLongestWindows() (longest windows) {
+// listRequestedWindows returns the longest windows that the connected gateways ask for.
+func (r *gatewayRegistry) listRequestedWindows() windows {
+	requested := windows{grants: map[string]time.Duration{}}
 	for key := range r.streams.Range {
 		stream := key.(*confirmStream)
-		longest = longest.extend(windows{time.Duration(stream.retentionWindow.Load()), time.Duration(stream.grantWindow.Load())})
+		requested.retention = max(requested.retention, time.Duration(stream.retentionWindow.Load()))
+		requested.grants[stream.gateway] = max(requested.grants[stream.gateway], time.Duration(stream.grantWindow.Load()))
 	}
-	return longest
+	return requested
 }
 
 // listActiveGateways returns the gateways that have sent a request since the previous call, which must have returned.

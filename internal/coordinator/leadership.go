@@ -35,8 +35,9 @@ type leadership struct {
 	hostConnected chan struct{}
 	announcement  atomic.Pointer[announcement]
 	// windows are what gateways are told. The policies belong to announceWindows.
-	windows                      atomic.Pointer[windows]
-	retentionPolicy, grantPolicy windowPolicy
+	windows         atomic.Pointer[windows]
+	retentionPolicy windowPolicy
+	grantPolicy     grantPolicy
 	// member keeps the announced routes after the leadership, for a gateway that starts while the group has no majority.
 	member *memberService
 }
@@ -78,6 +79,7 @@ func (c *coordinator) lead(ctx context.Context, term uint64, member *memberServi
 	defer cancel()
 	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1), hostConnected: make(chan struct{}, 1)}
 	l.member = member
+	l.grantPolicy = grantPolicy{}
 	l.sequencer = &headClient{node: c.node}
 	c.mutex.Lock()
 	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), replication.GetEpoch(term), c.getTime())

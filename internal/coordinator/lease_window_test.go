@@ -29,14 +29,40 @@ func TestWindowIsCommittedWhileItsLeasesLast(t *testing.T) {
 	}
 }
 
+func TestGrantIsCommittedWhileAGatewayMayUseIt(t *testing.T) {
+	type grants = map[string]time.Duration
+	long := grants{"gateway": time.Minute}
+	policy := grantPolicy{}
+	for _, step := range []struct {
+		now                 time.Duration
+		committed, required grants
+		expectedAnnounced   time.Duration
+		expectedProposal    grants
+	}{
+		{0, nil, long, minGrantWindow, long},
+		{time.Second, long, long, time.Minute, long},
+		// The gateway's calls have ended.
+		{time.Hour, long, nil, minGrantWindow, long},
+		{time.Hour + time.Minute, long, nil, minGrantWindow, long},
+		{time.Hour + time.Minute + 1, long, nil, 0, grants{}},
+		{2 * time.Hour, nil, nil, 0, grants{}},
+	} {
+		announced, proposed := policy.advance(step.committed, step.required, step.now)
+		require.Equal(t, step.expectedProposal, proposed, "%+v", step)
+		require.Equal(t, step.expectedAnnounced, announced["gateway"], "%+v", step)
+	}
+	require.Empty(t, policy)
+}
+
 func TestWindowSurvivesASnapshot(t *testing.T) {
 	var now time.Duration
 	original, restored := newClockedCoordinator(nil, &now), newClockedCoordinator(nil, &now)
 	original.applyPublication(5)
-	require.Nil(t, original.stateMachine.Apply(0, encodeWindows(windows{time.Minute, time.Second}, nil)))
+	committed := windows{time.Minute, map[string]time.Duration{"east": time.Second, "west": time.Hour}}
+	require.Nil(t, original.stateMachine.Apply(0, encodeWindows(committed, nil)))
 	snapshot, err := original.stateMachine.Snapshot()
 	require.NoError(t, err)
 	require.NoError(t, restored.stateMachine.Restore(1, snapshot))
-	require.Equal(t, windows{time.Minute, time.Second}, restored.stateMachine.getWindows())
+	require.Equal(t, committed, restored.stateMachine.getWindows())
 	require.EqualValues(t, 5, restored.stateMachine.getState().published)
 }

@@ -54,7 +54,8 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 				sentEpochStart = current.addPublication(response, sentEpochStart)
 				response.Voters = voters
 				announced := l.windows.Load()
-				response.RetentionWindowNs, response.GrantWindowNs = uint64(announced.retention), uint64(announced.grant)
+				response.RetentionWindowNs = uint64(announced.retention)
+				response.GrantWindowNs = uint64(c.getAnnouncedGrant(announced, gateway.gateway))
 				response.Staleness = current.getStaleness(now)
 				sentSources = current.addSources(response, sentSources, now)
 			}

@@ -13,8 +13,8 @@ import (
 const (
 	// announcementPollInterval paces the waits of AnnounceSources. The call is rare, and polling spares Confirm a notification.
 	announcementPollInterval = 5 * time.Millisecond
-	// A gateway has one Confirm call for each of its loops, which keep separate staleness.
-	confirmCallsPerGateway = 2
+	// minLoopCount is the least number of a gateway's loops, which keep separate staleness.
+	minLoopCount = 2
 )
 
 // AnnounceSources implements CoordinatorMemberService.
@@ -37,9 +37,7 @@ func (s *memberService) AnnounceSources(ctx context.Context, request *coordinato
 			return nil, err
 		}
 	}
-	grantWindow := max(c.node.Config.GrantWindow, c.stateMachine.getWindows().grant)
-	// One percent allows for the rates of the clocks.
-	check := announcementCheck{window: grantWindow / 100 * 101, lastIDs: map[*confirmStream]uint64{}}
+	check := announcementCheck{window: c.node.Config.GrantWindow, grants: c.stateMachine.getWindows().grants, lastIDs: map[*confirmStream]uint64{}}
 	c.mutex.Lock()
 	check.leadershipTime, check.declarationTime = l.publisher.startTime, l.announcement.Load().declarationTime
 	c.mutex.Unlock()
@@ -58,46 +56,70 @@ func (s *memberService) AnnounceSources(ctx context.Context, request *coordinato
 
 // announcementCheck decides when no gateway can use a confirmation from before declarationTime any more.
 type announcementCheck struct {
-	// window is how long a gateway answers max_staleness reads from one confirmation.
+	// A gateway answers max_staleness reads from one confirmation for at most window, or its element of grants if that is longer.
 	window                          time.Duration
+	grants                          map[string]time.Duration
 	leadershipTime, declarationTime time.Duration
 	// lastIDs has each call's latest request as of the first check that saw one. The answers to later requests have the sources.
 	lastIDs map[*confirmStream]uint64
 }
 
-// isComplete reports whether each gateway has applied a later confirmation, or has had none for window.
-// The gateways are those of configured, and those that have called this member.
+// confirmedLoops are the loops of one gateway that have applied a confirmation with the sources.
+type confirmedLoops struct {
+	callCount int
+	// runningMask has the loops that ran at the time of their latest requests.
+	confirmedMask, runningMask uint64
+}
+
+func (l confirmedLoops) isComplete() bool {
+	return l.callCount >= minLoopCount && l.runningMask&^l.confirmedMask == 0
+}
+
+// isComplete reports whether each gateway has applied a later confirmation in every loop, or has had none for its window.
+// The gateways are those of configured and of grants, and those that have called this member.
 func (a *announcementCheck) isComplete(registry *gatewayRegistry, configured []membership.Member, now time.Duration) bool {
-	if now-a.declarationTime > a.window {
-		return true
-	}
-	hasUnconfirmedCall := false
-	confirmedCounts := map[string]int{}
-	for key := range registry.streams.Range {
-		stream := key.(*confirmStream)
-		requestID, confirmedID := stream.requestID.Load(), stream.confirmedID.Load()
-		a.lastIDs[stream] = cmp.Or(a.lastIDs[stream], requestID)
-		if lastID := a.lastIDs[stream]; lastID != 0 && confirmedID > lastID {
-			confirmedCounts[stream.gateway]++
-		} else {
-			hasUnconfirmedCall = true
-		}
-	}
 	// A gateway without a call may be running, with a confirmation of this leader or of an earlier one.
 	contactTimes := map[string]time.Duration{}
 	for _, gateway := range configured {
 		contactTimes[gateway.Name] = a.leadershipTime
 	}
+	for gateway := range a.grants {
+		contactTimes[gateway] = a.leadershipTime
+	}
+	hasUnconfirmedCall := false
+	loopsByGateway := map[string]confirmedLoops{}
+	for key := range registry.streams.Range {
+		stream := key.(*confirmStream)
+		contactTimes[stream.gateway] = a.leadershipTime
+		requestID, confirmedID := stream.requestID.Load(), stream.confirmedID.Load()
+		a.lastIDs[stream] = cmp.Or(a.lastIDs[stream], requestID)
+		if lastID := a.lastIDs[stream]; lastID != 0 && confirmedID > lastID {
+			loops := loopsByGateway[stream.gateway]
+			loopsByGateway[stream.gateway] = confirmedLoops{
+				loops.callCount + 1, loops.confirmedMask | stream.loopBit.Load(), loops.runningMask | stream.loopMask.Load(),
+			}
+		} else if now-a.declarationTime <= a.getWindow(stream.gateway) {
+			hasUnconfirmedCall = true
+		}
+	}
+	// A call that has left registry.streams has its end time by now.
 	for gateway, endTime := range registry.endTimes.Range {
 		contactTimes[gateway.(string)] = max(endTime.(time.Duration), a.leadershipTime)
 	}
 	for gateway, contactTime := range contactTimes {
-		if confirmedCounts[gateway] < confirmCallsPerGateway && now-contactTime <= a.window {
+		if !loopsByGateway[gateway].isComplete() && now-min(contactTime, a.declarationTime) <= a.getWindow(gateway) {
 			return false
 		}
 	}
-	return !hasUnconfirmedCall
+	return !hasUnconfirmedCall && now-a.leadershipTime > addClockTolerance(minGrantWindow)
 }
+
+func (a *announcementCheck) getWindow(gateway string) time.Duration {
+	return addClockTolerance(max(a.window, a.grants[gateway]))
+}
+
+// addClockTolerance allows one percent for the rates of the clocks.
+func addClockTolerance(window time.Duration) time.Duration { return window / 100 * 101 }
 
 func (c *coordinator) hasCommittedSources(l *leadership, generation uint64) bool {
 	c.mutex.Lock()

@@ -38,8 +38,8 @@ func TestAnnouncementOutlastsTheGrantWindowOfASilentGateway(t *testing.T) {
 	const contactTime = 55 * time.Second
 	requireExpiry := func(check *announcementCheck, gateways *gatewayRegistry, startTime time.Duration) {
 		configured := []membership.Member{{Name: "gateway"}}
-		require.False(t, check.isComplete(gateways, configured, startTime+testGrantWindow))
-		require.True(t, check.isComplete(gateways, configured, startTime+testGrantWindow+1))
+		require.False(t, check.isComplete(gateways, configured, startTime+addClockTolerance(testGrantWindow)))
+		require.True(t, check.isComplete(gateways, configured, startTime+addClockTolerance(testGrantWindow)+1))
 	}
 	var gateways gatewayRegistry
 	requireExpiry(newAnnouncementCheck(contactTime), &gateways, contactTime)
@@ -47,4 +47,32 @@ func TestAnnouncementOutlastsTheGrantWindowOfASilentGateway(t *testing.T) {
 	requireExpiry(newAnnouncementCheck(0), &gateways, time.Minute)
 	gateways.removeStream(stream, contactTime)
 	requireExpiry(newAnnouncementCheck(0), &gateways, contactTime)
+}
+
+func TestAnnouncementWaitsForALoopWhoseCallHasEnded(t *testing.T) {
+	var gateways gatewayRegistry
+	check := newAnnouncementCheck(0)
+	confirmLoop := func(loopBit uint64) (isComplete bool) {
+		stream := gateways.addStream("gateway")
+		for id := uint64(10); id <= 12; id++ {
+			gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: id, ConfirmedId: id - 1, LoopBit: loopBit, LoopMask: 0b111})
+			isComplete = check.isComplete(&gateways, nil, time.Minute)
+		}
+		return isComplete
+	}
+	gateways.removeStream(gateways.addStream("gateway"), time.Minute)
+	require.False(t, confirmLoop(0b001))
+	require.False(t, confirmLoop(0b010))
+	require.False(t, confirmLoop(0b010))
+	require.True(t, confirmLoop(0b100))
+}
+
+func TestAnnouncementOutlastsTheGrantsOfEarlierLeaders(t *testing.T) {
+	var gateways gatewayRegistry
+	check := newAnnouncementCheck(time.Minute)
+	require.False(t, check.isComplete(&gateways, nil, time.Minute+minGrantWindow))
+	require.True(t, check.isComplete(&gateways, nil, time.Minute+2*minGrantWindow))
+	check.grants = map[string]time.Duration{"unlisted": time.Hour}
+	require.False(t, check.isComplete(&gateways, nil, time.Minute+time.Hour))
+	require.True(t, check.isComplete(&gateways, nil, 2*time.Hour))
 }

@@ -153,7 +153,7 @@ func (l *stateMachine) Snapshot() ([]byte, error) {
 	if committed := l.getNamedSnapshots(); len(committed.list) > 0 || committed.version > 0 {
 		encoded = encodeNamedSnapshots(committed, encoded)
 	}
-	if committed := l.getWindows(); committed != (windows{}) {
+	if committed := l.getWindows(); committed.retention != 0 {
 		encoded = encodeWindows(committed, encoded)
 	}
 	return encoded, nil

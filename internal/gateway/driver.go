@@ -107,6 +107,7 @@ var stepOutputPool = sync.Pool{New: func() any { return new(stepOutput) }}
 
 // start creates the loop, whose links end with ctx. It completes options with the driver's inputs and outputs.
 func (d *driver) start(ctx context.Context, dialer *node.Dialer, options loop.Options) error {
+	options.Identity.Index = d.index
 	options.Deliver = d.addResult
 	options.Connect = func(name, address, method string, receive func([]byte, error)) fanout.Link {
 		l := &loopLink{driver: d, receive: receive}

@@ -10,6 +10,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/gateway/cache"
+	"github.com/bilmora/genpin/internal/gateway/confirmation"
 	"github.com/bilmora/genpin/internal/gateway/loop"
 	"github.com/bilmora/genpin/internal/gateway/read"
 	"github.com/bilmora/genpin/internal/gateway/selection"
@@ -107,6 +108,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 
 	options := loop.Options{
 		GetMembers: n.GetMembers, Timing: n.Timing, Site: n.Spec.Site,
+		Identity:            confirmation.Loop{Set: new(confirmation.LoopSet)},
 		Config:              n.Config,
 		Cache:               documents,
 		History:             history,

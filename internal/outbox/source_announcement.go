@@ -38,7 +38,8 @@ func announceSources(ctx context.Context, n *node.Node, head *outboxpb.Cut) erro
 	calls.Wait()
 	if !isAnnounced.Load() {
 		return apierror.New(apierror.OutboxUnavailable, "the source is declared, but no coordinator leader has confirmed that every gateway knows of it; "+
-			"repeat the call, which needs a majority of the coordinators, and takes up to grant_window (%s) beside a gateway that does not answer", n.Config.GrantWindow)
+			"repeat the call, which needs a majority of the coordinators, and takes up to grant_window (%s) beside a gateway that does not answer, "+
+			"or with sites as long as that may serve max_staleness reads", n.Config.GrantWindow)
 	}
 	return nil
 }

@@ -157,7 +157,7 @@ func (l *siteLoad) makeCall(target *cluster.Node, kind callKind) (generation uin
 
 // watchGenerations ends when the dialer is closed.
 func (l *siteLoad) watchGenerations(gateway *cluster.Node) {
-	connection, err := l.dialer.Dial(gateway.Name)
+	connection, err := l.dialer.DialNode(gateway.Name, gateway.Address)
 	if err != nil {
 		return
 	}
@@ -287,7 +287,7 @@ func readAtGateway(c *simulation.Cluster, gateway *cluster.Node, maxStaleness ti
 	dialer, err := node.NewDialerOn(c.Platform, c.Config)
 	require.NoError(c.T, err)
 	defer dialer.Close()
-	connection, err := dialer.Dial(gateway.Name)
+	connection, err := dialer.DialNode(gateway.Name, gateway.Address)
 	require.NoError(c.T, err)
 	ctx, cancel := context.WithTimeout(c.T.Context(), time.Second)
 	defer cancel()

@@ -594,8 +594,12 @@ type ConfirmRequest struct {
 	ConfirmedId uint64 `protobuf:"varint,3,opt,name=confirmed_id,json=confirmedId,proto3" json:"confirmed_id,omitempty"`
 	// The gateway's lease_ttl + grant_window + margin.
 	RetentionWindowNs uint64 `protobuf:"varint,4,opt,name=retention_window_ns,json=retentionWindowNs,proto3" json:"retention_window_ns,omitempty"`
-	// The gateway's grant_window.
+	// For how long the gateway asks to answer from one confirmation: its grant_window, or longer with sites.
 	GrantWindowNs uint64 `protobuf:"varint,5,opt,name=grant_window_ns,json=grantWindowNs,proto3" json:"grant_window_ns,omitempty"`
+	// Each loop of a gateway has its own calls. This is the bit of the calling loop, and loop_mask has those of all that run.
+	// Release d64f3d93 sends neither.
+	LoopBit       uint64 `protobuf:"varint,6,opt,name=loop_bit,json=loopBit,proto3" json:"loop_bit,omitempty"`
+	LoopMask      uint64 `protobuf:"varint,7,opt,name=loop_mask,json=loopMask,proto3" json:"loop_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +669,20 @@ func (x *ConfirmRequest) GetGrantWindowNs() uint64 {
 	return 0
 }
 
+func (x *ConfirmRequest) GetLoopBit() uint64 {
+	if x != nil {
+		return x.LoopBit
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetLoopMask() uint64 {
+	if x != nil {
+		return x.LoopMask
+	}
+	return 0
+}
+
 type ConfirmResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The id of the member that answers. Release 1f8b8a7 sends none, and has the id that the cluster file gives it.
@@ -675,7 +693,7 @@ type ConfirmResponse struct {
 	// With a publication: how long a superseded generation is retained. A gateway shortens its leases to fit. Release
 	// d64f3d93 sends none.
 	RetentionWindowNs uint64 `protobuf:"varint,42,opt,name=retention_window_ns,json=retentionWindowNs,proto3" json:"retention_window_ns,omitempty"`
-	// With retention_window_ns: for how long, at most, a gateway may answer from one confirmation.
+	// With retention_window_ns: for how long, at most, this gateway may answer from one confirmation.
 	GrantWindowNs uint64 `protobuf:"varint,43,opt,name=grant_window_ns,json=grantWindowNs,proto3" json:"grant_window_ns,omitempty"`
 	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// False while the member recovers; its answer then counts for nothing.
@@ -1513,14 +1531,16 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12\x1f\n" +
 	"\vsplit_count\x18\n" +
 	" \x01(\rR\n" +
-	"splitCount\"\xba\x01\n" +
+	"splitCount\"\xf2\x01\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"needs_head\x18\x02 \x01(\bR\tneedsHead\x12!\n" +
 	"\fconfirmed_id\x18\x03 \x01(\x04R\vconfirmedId\x12.\n" +
 	"\x13retention_window_ns\x18\x04 \x01(\x04R\x11retentionWindowNs\x12&\n" +
-	"\x0fgrant_window_ns\x18\x05 \x01(\x04R\rgrantWindowNs\"\x9b\x04\n" +
+	"\x0fgrant_window_ns\x18\x05 \x01(\x04R\rgrantWindowNs\x12\x19\n" +
+	"\bloop_bit\x18\x06 \x01(\x04R\aloopBit\x12\x1b\n" +
+	"\tloop_mask\x18\a \x01(\x04R\bloopMask\"\x9b\x04\n" +
 	"\x0fConfirmResponse\x12\x1b\n" +
 	"\tmember_id\x18( \x01(\rR\bmemberId\x12\x16\n" +
 	"\x06voters\x18) \x01(\x04R\x06voters\x12.\n" +

@@ -437,6 +437,16 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LoopMask != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoopMask))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.LoopBit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoopBit))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.GrantWindowNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GrantWindowNs))
 		i--
@@ -1457,6 +1467,12 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	}
 	if m.GrantWindowNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.GrantWindowNs))
+	}
+	if m.LoopBit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoopBit))
+	}
+	if m.LoopMask != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoopMask))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2990,6 +3006,44 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GrantWindowNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopBit", wireType)
+			}
+			m.LoopBit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoopBit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopMask", wireType)
+			}
+			m.LoopMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoopMask |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6192,6 +6246,44 @@ func (m *ConfirmRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.GrantWindowNs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopBit", wireType)
+			}
+			m.LoopBit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoopBit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoopMask", wireType)
+			}
+			m.LoopMask = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoopMask |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -66,7 +66,8 @@ type Confirmer[T Tag] struct {
 	connect    fanout.ConnectFunc
 	handler    Handler[T]
 	getMembers func() membership.Cluster
-	// retentionWindow and grantWindow are the gateway's settings.
+	loop       Loop
+	// retentionWindow is the gateway's setting, and grantWindow the latest argument of RequestGrant.
 	retentionWindow, grantWindow time.Duration
 	// members are those of the coordinators' view with viewVersion.
 	members     []*member
@@ -93,12 +94,14 @@ type Confirmer[T Tag] struct {
 
 // New connects to the coordinators that getMembers names. The Confirmer follows its later results in CheckMembers.
 func New[T Tag](
-	getMembers func() membership.Cluster, connect fanout.ConnectFunc, handler Handler[T], retentionWindow, grantWindow, now time.Duration,
+	getMembers func() membership.Cluster, connect fanout.ConnectFunc, handler Handler[T], loop Loop, retentionWindow, now time.Duration,
 ) *Confirmer[T] {
+	loop.Set = cmp.Or(loop.Set, new(LoopSet))
+	loop.Set.mask.Or(loop.getBit())
 	c := &Confirmer[T]{
 		now:             now,
 		retentionWindow: retentionWindow,
-		grantWindow:     grantWindow,
+		loop:            loop,
 		connect:         connect,
 		handler:         handler,
 		getMembers:      getMembers,
@@ -181,6 +184,9 @@ func (c *Confirmer[T]) Request(tag T) {
 // RequestHead makes the next round ask the leader to read the head of the outbox.
 func (c *Confirmer[T]) RequestHead() { c.needsHead = true }
 
+// RequestGrant makes the next rounds ask to answer from one confirmation for window.
+func (c *Confirmer[T]) RequestGrant(window time.Duration) { c.grantWindow = window }
+
 // GetRoundTime returns the earliest time at which a round may start, if a read waits for one.
 func (c *Confirmer[T]) GetRoundTime() (dueAt time.Duration, isNeeded bool) {
 	count := len(c.waiters)
@@ -217,6 +223,8 @@ func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestConfirmedID, c.quorum.GetConfirmedID())
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestRetentionWindowNs, uint64(c.retentionWindow))
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestGrantWindowNs, uint64(c.grantWindow))
+	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestLoopBit, c.loop.getBit())
+	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestLoopMask, c.loop.Set.mask.Load())
 	if c.needsHead {
 		c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestNeedsHead, 1)
 		c.needsHead = false
@@ -308,8 +316,9 @@ func (c *Confirmer[T]) TakeRoundCount() int {
 	return count
 }
 
-// Close closes the links.
+// Close closes the links, and leaves the LoopSet.
 func (c *Confirmer[T]) Close() {
+	c.loop.Set.mask.And(^c.loop.getBit())
 	for _, m := range c.members {
 		m.link.Close()
 	}

@@ -60,6 +60,7 @@ var (
 type Options struct {
 	Config     *cluster.Config
 	GetMembers func() membership.Cluster
+	Identity   confirmation.Loop
 	// StartTime is the time of New.
 	StartTime time.Duration
 	// Site is the gateway's, or "".
@@ -192,7 +193,7 @@ func New(options Options) *Loop {
 		now:          options.StartTime,
 		announcedAt:  options.StartTime,
 	}
-	l.confirmer = confirmation.New(options.GetMembers, options.Connect, confirmationHandler{l}, options.Config.GetRetentionWindow(), options.Config.GrantWindow, l.now)
+	l.confirmer = confirmation.New(options.GetMembers, options.Connect, confirmationHandler{l}, options.Identity, options.Config.GetRetentionWindow(), l.now)
 	l.router = fanout.NewRouter(options.Config, options.Connect, queryHandler{l}, l.now)
 	l.tracker = selection.NewTracker(options.History, options.Config.LeaseTTL, options.Config.GrantWindow, l.router.HasShardPassed)
 	l.enableSites()
@@ -278,6 +279,7 @@ func (l *Loop) runMaintenance() {
 	l.workspace.MissedBodyCount = 0
 	l.overload.EndPeriod(l.queue.GetRunnableCount(), l.now-l.maintainedAt)
 	l.router.CheckHosts(l.maintainedAt)
+	l.confirmer.RequestGrant(l.tracker.GetRequestedGrant())
 	l.confirmer.CheckMembers()
 	// This measures up to the previous maintenance, so that a pause of this process does not count.
 	if l.maintainedAt-l.confirmer.GetConfirmedAt() > confirmationTimeout {

@@ -130,6 +130,7 @@ func (t *Tracker) selectLease(pin *Pin) (Action, uint64, *apierror.Error) {
 }
 
 func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *apierror.Error) {
+	t.longestBound = max(t.longestBound, pin.MaxStaleness)
 	if pin.fallback != 0 && t.isWithinBound(pin, pin.fallback, now) {
 		return Proceed, pin.fallback, nil
 	}
@@ -161,10 +162,9 @@ func (t *Tracker) selectBounded(pin *Pin, now time.Duration) (Action, uint64, *a
 // isWithinBound reports whether generation is fresh enough for the read, and can be leased. A site that is cut off
 // answers without a lease.
 func (t *Tracker) isWithinBound(pin *Pin, generation uint64, now time.Duration) bool {
-	freshAt := t.findFreshAt(pin.ReadSet, generation)
-	isFresh := freshAt > Never && now-freshAt <= pin.MaxStaleness
+	staleness, isKnown := t.computeStaleness(pin, generation, now)
 	isCutOff := t.siteTiming != nil && t.isUnconfirmed
-	return isFresh && (isCutOff || t.canGrantLease(pin, generation))
+	return isKnown && staleness <= pin.MaxStaleness && (isCutOff || t.canGrantLease(pin, generation))
 }
 
 // canGrantLease reports whether generation was the newest recently enough to be retained for the read's whole lease.

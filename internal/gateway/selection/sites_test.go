@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/apierror"
 	"github.com/bilmora/genpin/internal/timing"
@@ -26,4 +28,22 @@ func TestBoundedReadWaitsForAFailoverDuringWhichItsLoopHasStarted(t *testing.T) 
 	now += profile.GetLeaderTimeout()
 	requireFailure(t, tracker, confirm(now, Never), now, apierror.StalenessExceeded)
 	requireSelection(t, tracker, confirm(now, now), now, Proceed, 5)
+}
+
+func TestCutOffSiteAnswersOnlyWithinItsGrant(t *testing.T) {
+	tracker := NewTracker(&History{}, time.Minute, 10*time.Second, hasNoShardPassed)
+	tracker.EnableSites(timing.Profile{})
+	require.Equal(t, minSiteGrant, tracker.GetRequestedGrant())
+	const start, grant = time.Hour, 2 * time.Minute
+	newPin := func(now time.Duration) *Pin { return &Pin{IsBounded: true, MaxStaleness: time.Hour, ArrivedAt: now} }
+	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(5), NewestAt: start, ReceivedAt: start, FreshAt: start, GrantWindow: grant})
+	tracker.ObserveConfirmationLoss()
+	requireSelection(t, tracker, newPin(start+grant), start+grant, Proceed, 5)
+	require.Equal(t, maxSiteGrant, tracker.GetRequestedGrant())
+	now := start + grant + 1
+	requireSelection(t, tracker, newPin(now), now, AwaitConfirmation, 0)
+
+	// A longer grant does not renew the staleness that was known under the expired one.
+	tracker.ObserveConfirmation(Confirmation{Publication: newPublication(5), NewestAt: now, ReceivedAt: now, FreshAt: Never, GrantWindow: maxSiteGrant})
+	requireSelection(t, tracker, newPin(now), now, AwaitConfirmation, 0)
 }

@@ -48,6 +48,8 @@ type Tracker struct {
 	hasShardPassed                    ShardProgressFunc
 	// siteTiming is nil in a cluster without sites.
 	siteTiming *timing.Profile
+	// longestBound is the longest MaxStaleness of any read so far.
+	longestBound time.Duration
 
 	history *History
 	// historyError is permanent: the stores may now hold other data under the same generation numbers.
@@ -137,9 +139,9 @@ func (t *Tracker) ObservePublication(publication *genpinv1.Publication) {
 // not hold for the generations that replace it. The caches stay valid.
 func (t *Tracker) forgetBranch() {
 	if t.historyError == nil {
-		siteTiming := t.siteTiming
+		siteTiming, longestBound := t.siteTiming, t.longestBound
 		*t = *NewTracker(t.history, t.leaseTTL, t.grantWindow, t.hasShardPassed)
-		t.siteTiming = siteTiming
+		t.siteTiming, t.longestBound = siteTiming, longestBound
 	}
 }
 
@@ -150,9 +152,9 @@ func (t *Tracker) forgetFreshness() {
 }
 
 // mayLackDeclaration reports whether OpenStream may have returned, by now, for a source that this gateway has not heard of.
-// That call waits for a gateway without confirmations only for the coordinators' grant window.
+// That call waits for a gateway without confirmations only for its grant.
 func (t *Tracker) mayLackDeclaration(now time.Duration) bool {
-	return now-t.findRecord(math.MaxUint64).newestAt > min(t.grantWindow, cmp.Or(t.leaderGrantWindow, t.grantWindow))
+	return now-t.findRecord(math.MaxUint64).newestAt > t.getGrant()
 }
 
 // isSkipped reports whether publication has passed generation without announcing it. Such a generation may hold part of a
@@ -186,6 +188,7 @@ func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
 	}
 	t.isUnconfirmed = false
 	t.ObservePublication(confirmation.Publication)
+	hasGrantExpired := t.mayLackDeclaration(confirmation.ReceivedAt)
 	t.leaseReduction, t.leaderGrantWindow = confirmation.LeaseReduction, confirmation.GrantWindow
 	generation := confirmation.Publication.PublishedGeneration
 	if t.historyError != nil || generation == 0 {
@@ -201,7 +204,7 @@ func (t *Tracker) ObserveConfirmation(confirmation Confirmation) {
 	t.sources.observeConfirmation(confirmation, generation, t.floor)
 	// A leader that confirms no staleness may not have read the head of the outbox, and so may lack the declaration too.
 	// ObservePublication ignores IsSourceUnreported if a later announcement has overtaken this confirmation.
-	if confirmation.FreshAt == Never && (t.mayLackDeclaration(confirmation.ReceivedAt) || confirmation.Publication.IsSourceUnreported) {
+	if confirmation.FreshAt == Never && (hasGrantExpired || confirmation.Publication.IsSourceUnreported) {
 		t.forgetFreshness()
 	}
 	latest := t.findRecord(math.MaxUint64)
@@ -264,12 +267,8 @@ func (t *Tracker) GetGrant(pin *Pin, generation uint64, now time.Duration) Grant
 	grant.LaggingSources = t.findLaggingSources(pin, generation, now)
 	grant.IsUnconfirmed = t.isUnconfirmed || pin.isLeaseTrusted
 	grant.Staleness, grant.IsStalenessKnown = t.computeStaleness(pin, generation, now)
-	switch {
-	case pin.IsBounded && !t.canGrantLease(pin, generation):
-		// A source that has been declared since has no data in generation, which is older than the declaration.
-		grant.IsStalenessKnown = true
-	case pin.Lease == 0:
-		// A default read was confirmed after it arrived.
+	// A default read was confirmed after it arrived.
+	if pin.Lease == 0 && (!pin.IsBounded || t.canGrantLease(pin, generation)) {
 		grant.LeaseDuration = max(t.leaseTTL-t.leaseReduction, 0)
 	}
 	return grant

@@ -14,6 +14,8 @@ const (
 	ConfirmRequestConfirmedID              = 3
 	ConfirmRequestRetentionWindowNs        = 4
 	ConfirmRequestGrantWindowNs            = 5
+	ConfirmRequestLoopBit                  = 6
+	ConfirmRequestLoopMask                 = 7
 	ContextRequestBatchRequests            = 1
 	ContextRequestID                       = 1
 	ContextRequestRequest                  = 3
