@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"math/bits"
 	"time"
 
 	"github.com/bilmora/genpin/internal/timing"
@@ -77,12 +78,17 @@ var defectDescriptions = [...]string{
 func (d Defect) String() string { return defectDescriptions[d] }
 
 // FindDefect returns the most severe defect of f relative to other, unless other has one relative to f that is as severe.
-// So of two members at most one has a defect, and a fault that they share is none.
+// So a fault that they share is none.
+//
+// Invariant: the defects among any members form no cycle. The gap between slow and delayed links is not transitive, so
+// a move for a slow link must lower the number of slow links, and one for distance must not raise it.
 func (f Fitness) FindDefect(other Fitness) Defect {
-	if defect := f.findOwnDefect(other); defect > other.findOwnDefect(f) {
-		return defect
+	defect := f.findOwnDefect(other)
+	slowLinkGain := bits.OnesCount64(uint64(f.Links.Slow)) - bits.OnesCount64(uint64(other.Links.Slow))
+	if defect <= other.findOwnDefect(f) || defect == SlowLink && slowLinkGain <= 0 || defect == DistantSite && slowLinkGain < 0 {
+		return NoDefect
 	}
-	return NoDefect
+	return defect
 }
 
 // CanReplace reports whether a member with f may take over from a leader that it need not be fitter than.

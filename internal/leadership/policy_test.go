@@ -118,6 +118,29 @@ func TestTwoMembersNeverTakeTurns(t *testing.T) {
 	}
 }
 
+func TestLeadershipSettlesAmongThreeMembers(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	roundTrips := []int{1, 100, 170, cut}
+	for range 100_000 {
+		members := make([]Fitness, 3)
+		for index := range members {
+			members[index] = newFitness(roundTrips[random.IntN(4)], roundTrips[random.IntN(3)], roundTrips[random.IntN(3)])
+			members[index].Reach.Distance = time.Duration(random.IntN(3)) * time.Second
+		}
+		// Each transfer moves the leader's Fitness to index 0.
+		for transferCount := 0; ; transferCount++ {
+			id, _ := SelectLeader(Leader{ID: 1, Fitness: members[0]}, newFollowers(members[0], time.Hour, members[1:]...))
+			if id == 1 {
+				break
+			}
+			members[0], members[id-1] = members[id-1], members[0]
+			if transferCount == len(members) {
+				t.Fatalf("the leadership returns to a former leader of %+v", members)
+			}
+		}
+	}
+}
+
 func TestNewLeaderThatHasLostASiteYieldsOnlyForADefect(t *testing.T) {
 	near := Fitness{Reach: Reach{SiteCount: 2, StableSiteCount: 2, Distance: 100 * time.Millisecond}}
 	selectLeader := func(hasLostSite, isImpaired bool, tenure time.Duration, preferredID uint64) uint64 {
