@@ -33,7 +33,8 @@
 // published anything before the requests were sent. The gateway counts the answers itself, which saves the leader's
 // round trip to its followers. A member raises its term before it votes, and does not count while it recovers. A request
 // takes no lock and waits for no disk. The majority is of the voters that the leader names in its answer, so it follows
-// every change of members at once.
+// every change of members at once. A gateway that does not reach the leader gets its answers through a follower
+// (gateway_relay.go).
 //
 // # Retention
 //

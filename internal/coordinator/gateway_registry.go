@@ -16,8 +16,8 @@ type confirmStream struct {
 	retentionWindow, grantWindow atomic.Uint64
 	// loopBit and loopMask are the request's fields.
 	loopBit, loopMask atomic.Uint64
-	// checkedID is requestID at the last call of listActiveGateways.
-	checkedID uint64
+	// isActive is set by each request that was not relayed, and cleared by listActiveGateways.
+	isActive atomic.Bool
 }
 
 // gatewayRegistry is the set of open Confirm calls. The zero value is ready for use.
@@ -43,7 +43,11 @@ func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1
 	stream.confirmedID.Store(request.ConfirmedId)
 	stream.retentionWindow.Store(request.RetentionWindowNs)
 	stream.grantWindow.Store(request.GrantWindowNs)
-	r.silentCheckCount.Store(0)
+	// The leadership should still move to a member that the gateway reaches.
+	if request.RelayedGateway == "" {
+		stream.isActive.Store(true)
+		r.silentCheckCount.Store(0)
+	}
 }
 
 // listRequestedWindows returns the longest windows that the connected gateways ask for.
@@ -57,13 +61,12 @@ func (r *gatewayRegistry) listRequestedWindows() windows {
 	return requested
 }
 
-// listActiveGateways returns the gateways that have sent a request since the previous call, which must have returned.
+// listActiveGateways returns the gateways that have sent a request since the previous call.
 func (r *gatewayRegistry) listActiveGateways() map[string]bool {
 	isActive := map[string]bool{}
 	for key := range r.streams.Range {
 		stream := key.(*confirmStream)
-		if requestID := stream.requestID.Load(); requestID != stream.checkedID {
-			stream.checkedID = requestID
+		if stream.isActive.Swap(false) {
 			isActive[stream.gateway] = true
 		}
 	}

@@ -160,7 +160,7 @@ func supersedesReport(later, queued *coordinatorpb.RelayedReport) bool {
 
 func (r *progressRelay) runUplink(uplink *progressUplink) {
 	defer uplink.cancel()
-	go r.watchLeader(uplink)
+	go r.coordinator.cancelAtLeaderChange(uplink.ctx, uplink.cancel, uplink.leader.Name)
 	connection, err := r.coordinator.node.DialNode(uplink.leader.Name, uplink.leader.Address)
 	if err != nil {
 		return
@@ -190,12 +190,12 @@ func (r *progressRelay) runUplink(uplink *progressUplink) {
 	}
 }
 
-// watchLeader ends the uplink once this member no longer follows its leader.
-func (r *progressRelay) watchLeader(uplink *progressUplink) {
-	defer uplink.cancel()
+// cancelAtLeaderChange calls cancel once this member no longer follows leader, or ctx has ended.
+func (c *coordinator) cancelAtLeaderChange(ctx context.Context, cancel context.CancelFunc, leader string) {
+	defer cancel()
 	for {
-		state, changed := r.coordinator.group.WatchLeadership()
-		if state.Leader != uplink.leader.Name || wait.Receive(uplink.ctx, changed) != nil {
+		state, changed := c.group.WatchLeadership()
+		if state.Leader != leader || wait.Receive(ctx, changed) != nil {
 			return
 		}
 	}

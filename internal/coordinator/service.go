@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -38,12 +39,15 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 	var sentSources *genpinv1.SourceList
 	var sentEpochStart uint64
 	memberID := uint32(c.group.GetMemberID())
-	gateway := c.gateways.addStream(node.GetCallerName(stream.Context()))
+	if err := stream.RecvMsg(request); err != nil {
+		return err
+	}
+	if request.MayRelay && c.canRelay() {
+		return c.relayConfirm(request, stream)
+	}
+	gateway := c.gateways.addStream(cmp.Or(request.RelayedGateway, node.GetCallerName(stream.Context())))
 	defer func() { c.gateways.removeStream(gateway, c.getTime()) }()
 	for {
-		if err := stream.RecvMsg(request); err != nil {
-			return err
-		}
 		c.gateways.recordRequest(gateway, request)
 		state, voters := c.group.GetQuorumState()
 		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term, MemberId: memberID}
@@ -64,6 +68,9 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 			}
 		}
 		if err := stream.Send(response); err != nil {
+			return err
+		}
+		if err := stream.RecvMsg(request); err != nil {
 			return err
 		}
 	}
@@ -105,7 +112,10 @@ func (a *announcement) addSources(
 	return a.sources
 }
 
-func (c *coordinator) WatchPublications(_ *genpinv1.WatchPublicationsRequest, stream genpinv1.CoordinatorService_WatchPublicationsServer) error {
+func (c *coordinator) WatchPublications(request *genpinv1.WatchPublicationsRequest, stream genpinv1.CoordinatorService_WatchPublicationsServer) error {
+	if request.MayRelay && c.canRelay() {
+		return c.relayPublications(stream)
+	}
 	l := c.leadership.Load()
 	if l == nil {
 		return c.newNotLeaderError()

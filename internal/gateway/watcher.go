@@ -20,7 +20,8 @@ const (
 	watchSilenceTimeout = time.Second
 )
 
-// publicationWatcher keeps a WatchPublications call open to whichever coordinator the confirmations show to be the leader.
+// publicationWatcher keeps a WatchPublications call open to whichever coordinator the confirmations show to be the leader,
+// or to relay its answers.
 type publicationWatcher struct {
 	node   *node.Node
 	mutex  sync.Mutex
@@ -52,7 +53,7 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 		w.mutex.Unlock()
 		if leader.ID != 0 {
 			hasUpdate := false
-			err := watchLeader(callContext, w.node, leader, func(update *genpinv1.PublicationUpdate) {
+			err := watchLeader(callContext, w.node, leader, true, func(update *genpinv1.PublicationUpdate) {
 				if !hasUpdate {
 					stopBlockerWatches()
 					hasUpdate = true
@@ -86,7 +87,7 @@ func startBlockerWatches(ctx context.Context, n *node.Node, apply func(*genpinv1
 	for _, member := range n.GetMembers().Coordinators.ListMembers() {
 		watches.Go(func() {
 			for wait.Sleep(ctx, memberQueryPeriod) == nil {
-				_ = watchLeader(ctx, n, member, applyBlocker)
+				_ = watchLeader(ctx, n, member, false, applyBlocker)
 			}
 		})
 	}
@@ -97,7 +98,7 @@ func startBlockerWatches(ctx context.Context, n *node.Node, apply func(*genpinv1
 }
 
 // watchLeader applies updates until the call fails or has been silent for watchSilenceTimeout.
-func watchLeader(ctx context.Context, n *node.Node, leader membership.Member, apply func(*genpinv1.PublicationUpdate)) error {
+func watchLeader(ctx context.Context, n *node.Node, leader membership.Member, mayRelay bool, apply func(*genpinv1.PublicationUpdate)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	silence := time.AfterFunc(watchSilenceTimeout, cancel)
@@ -106,7 +107,7 @@ func watchLeader(ctx context.Context, n *node.Node, leader membership.Member, ap
 	if err != nil {
 		return err
 	}
-	stream, err := genpinv1.NewCoordinatorServiceClient(connection).WatchPublications(ctx, &genpinv1.WatchPublicationsRequest{})
+	stream, err := genpinv1.NewCoordinatorServiceClient(connection).WatchPublications(ctx, &genpinv1.WatchPublicationsRequest{MayRelay: mayRelay})
 	if err != nil {
 		return err
 	}

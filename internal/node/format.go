@@ -95,6 +95,9 @@ func (g *formatGuard) admitCall(ctx context.Context, method string, headers meta
 	return nil
 }
 
+// GetFormatVersion returns the highest argument of RaiseFormatVersion so far, or 0.
+func (n *Node) GetFormatVersion() uint32 { return n.formatGuard.clusterVersion.Load() }
+
 // RaiseFormatVersion disconnects the nodes that do not support version, and refuses them from now on.
 // A role calls it before it serves data of that version. A version that is not higher than before costs one atomic load.
 func (n *Node) RaiseFormatVersion(version uint32) {

@@ -598,10 +598,15 @@ type ConfirmRequest struct {
 	GrantWindowNs uint64 `protobuf:"varint,5,opt,name=grant_window_ns,json=grantWindowNs,proto3" json:"grant_window_ns,omitempty"`
 	// Each loop of a gateway has its own calls. This is the bit of the calling loop, and loop_mask has those of all that run.
 	// Release d64f3d93 sends neither.
-	LoopBit       uint64 `protobuf:"varint,6,opt,name=loop_bit,json=loopBit,proto3" json:"loop_bit,omitempty"`
-	LoopMask      uint64 `protobuf:"varint,7,opt,name=loop_mask,json=loopMask,proto3" json:"loop_mask,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoopBit  uint64 `protobuf:"varint,6,opt,name=loop_bit,json=loopBit,proto3" json:"loop_bit,omitempty"`
+	LoopMask uint64 `protobuf:"varint,7,opt,name=loop_mask,json=loopMask,proto3" json:"loop_mask,omitempty"`
+	// In a call's first request: the gateway does not reach the leader. From format version 5 on, a follower then relays
+	// the call to the leader, and ends it when it follows another one.
+	MayRelay bool `protobuf:"varint,8,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
+	// The gateway whose request a follower relays.
+	RelayedGateway string `protobuf:"bytes,9,opt,name=relayed_gateway,json=relayedGateway,proto3" json:"relayed_gateway,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ConfirmRequest) Reset() {
@@ -681,6 +686,20 @@ func (x *ConfirmRequest) GetLoopMask() uint64 {
 		return x.LoopMask
 	}
 	return 0
+}
+
+func (x *ConfirmRequest) GetMayRelay() bool {
+	if x != nil {
+		return x.MayRelay
+	}
+	return false
+}
+
+func (x *ConfirmRequest) GetRelayedGateway() string {
+	if x != nil {
+		return x.RelayedGateway
+	}
+	return ""
 }
 
 type ConfirmResponse struct {
@@ -989,7 +1008,9 @@ func (x *Publication) GetLineage() []*Epoch {
 }
 
 type WatchPublicationsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ConfirmRequest.
+	MayRelay      bool `protobuf:"varint,1,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1022,6 +1043,13 @@ func (x *WatchPublicationsRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use WatchPublicationsRequest.ProtoReflect.Descriptor instead.
 func (*WatchPublicationsRequest) Descriptor() ([]byte, []int) {
 	return file_genpin_v1_coordinator_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WatchPublicationsRequest) GetMayRelay() bool {
+	if x != nil {
+		return x.MayRelay
+	}
+	return false
 }
 
 type PublicationUpdate struct {
@@ -1531,7 +1559,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12\x1f\n" +
 	"\vsplit_count\x18\n" +
 	" \x01(\rR\n" +
-	"splitCount\"\xf2\x01\n" +
+	"splitCount\"\xb8\x02\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1540,7 +1568,9 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x13retention_window_ns\x18\x04 \x01(\x04R\x11retentionWindowNs\x12&\n" +
 	"\x0fgrant_window_ns\x18\x05 \x01(\x04R\rgrantWindowNs\x12\x19\n" +
 	"\bloop_bit\x18\x06 \x01(\x04R\aloopBit\x12\x1b\n" +
-	"\tloop_mask\x18\a \x01(\x04R\bloopMask\"\x9b\x04\n" +
+	"\tloop_mask\x18\a \x01(\x04R\bloopMask\x12\x1b\n" +
+	"\tmay_relay\x18\b \x01(\bR\bmayRelay\x12'\n" +
+	"\x0frelayed_gateway\x18\t \x01(\tR\x0erelayedGateway\"\x9b\x04\n" +
 	"\x0fConfirmResponse\x12\x1b\n" +
 	"\tmember_id\x18( \x01(\rR\bmemberId\x12\x16\n" +
 	"\x06voters\x18) \x01(\x04R\x06voters\x12.\n" +
@@ -1571,8 +1601,9 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x13widening_generation\x18\x15 \x01(\x04R\x12wideningGeneration\x12%\n" +
 	"\x0eformat_version\x18( \x01(\rR\rformatVersion\x12*\n" +
 	"\alineage\x18\x1e \x03(\v2\x10.genpin.v1.EpochR\alineageJ\x04\b\n" +
-	"\x10\vJ\x04\b\v\x10\f\"\x1a\n" +
-	"\x18WatchPublicationsRequest\"|\n" +
+	"\x10\vJ\x04\b\v\x10\f\"7\n" +
+	"\x18WatchPublicationsRequest\x12\x1b\n" +
+	"\tmay_relay\x18\x01 \x01(\bR\bmayRelay\"|\n" +
 	"\x11PublicationUpdate\x128\n" +
 	"\vpublication\x18\x01 \x01(\v2\x16.genpin.v1.PublicationR\vpublication\x12-\n" +
 	"\x06routes\x18\x02 \x01(\v2\x15.genpin.v1.RouteTableR\x06routes\"A\n" +

@@ -52,7 +52,9 @@ type waiter[T Tag] struct {
 type member struct {
 	specification membership.Member
 	link          fanout.Link
-	answeredAt    time.Duration
+	connectedAt   time.Duration
+	// answeredAt is the time of the latest answer, or else of the first connection.
+	answeredAt time.Duration
 	// sources is the last ConfirmResponse.sources that the member has sent.
 	sources *genpinv1.SourceList
 	// lineage is that of the last publication that the member has sent.
@@ -73,6 +75,10 @@ type Confirmer[T Tag] struct {
 	members     []*member
 	viewVersion uint64
 	quorum      *selection.Quorum
+	// leader is the member of the latest confirmation, or nil.
+	leader *member
+	// relay is a second call to a member, which passes it on to the leader, or nil.
+	relay *member
 	// minInterval separates the rounds for waiting reads.
 	minInterval time.Duration
 
@@ -131,7 +137,7 @@ func (c *Confirmer[T]) followMembers() {
 			c.members = append(c.members, previous[index])
 			continue
 		}
-		added := &member{specification: specification}
+		added := &member{specification: specification, answeredAt: c.now}
 		c.members = append(c.members, added)
 		c.connectMember(added)
 	}
@@ -144,7 +150,17 @@ func (c *Confirmer[T]) followMembers() {
 }
 
 func (c *Confirmer[T]) connectMember(m *member) {
-	m.answeredAt = c.now
+	m.connectedAt = c.now
+	c.openLink(m, func(answer *genpinv1.ConfirmResponse) {
+		if index := slices.Index(c.members, m); index >= 0 {
+			answer.MemberId = cmp.Or(answer.MemberId, uint32(m.specification.ID))
+			c.handleAnswer(index, answer)
+		}
+	})
+}
+
+// openLink sets m.link, and calls handle with each of its answers, completed by the parts that they do not repeat.
+func (c *Confirmer[T]) openLink(m *member, handle func(*genpinv1.ConfirmResponse)) {
 	m.link = c.connect(m.specification.Name, m.specification.Address, genpinv1.CoordinatorService_Confirm_FullMethodName, func(response []byte, err error) {
 		// A lost request needs no handling: a later round replaces it.
 		answer := new(genpinv1.ConfirmResponse)
@@ -152,21 +168,21 @@ func (c *Confirmer[T]) connectMember(m *member) {
 		if err != nil && apierror.GetReason(err) == apierror.IdentityMismatch {
 			m.mismatch = apierror.FromError(err)
 		}
-		if index := slices.Index(c.members, m); index >= 0 && err == nil && answer.UnmarshalVT(response) == nil {
-			m.answeredAt = c.now
-			if answer.Sources != nil {
-				m.sources = answer.Sources
-			} else if answer.RepeatsSources {
-				answer.Sources = m.sources
-			}
-			if answer.RepeatsLineage && answer.Publication != nil {
-				answer.Publication.Lineage = m.lineage
-			} else if answer.Publication != nil {
-				m.lineage = answer.Publication.Lineage
-			}
-			answer.MemberId = cmp.Or(answer.MemberId, uint32(m.specification.ID))
-			c.handleAnswer(index, answer)
+		if err != nil || answer.UnmarshalVT(response) != nil {
+			return
 		}
+		m.answeredAt = c.now
+		if answer.Sources != nil {
+			m.sources = answer.Sources
+		} else if answer.RepeatsSources {
+			answer.Sources = m.sources
+		}
+		if answer.RepeatsLineage && answer.Publication != nil {
+			answer.Publication.Lineage = m.lineage
+		} else if answer.Publication != nil {
+			m.lineage = answer.Publication.Lineage
+		}
+		handle(answer)
 	})
 }
 
@@ -235,6 +251,11 @@ func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
 			messageCount++
 		}
 	}
+	if c.relay != nil {
+		c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestMayRelay, 1)
+		c.relay.link.Send(c.request)
+		messageCount++
+	}
 	if indexes == nil {
 		c.lastFullRoundAt = c.now
 	}
@@ -260,11 +281,12 @@ func (c *Confirmer[T]) CheckWaiters() {
 func (c *Confirmer[T]) CheckMembers() {
 	c.followMembers()
 	for _, m := range c.members {
-		if c.now-m.answeredAt > unresponsiveAfter {
+		if c.now-max(m.answeredAt, m.connectedAt) > unresponsiveAfter {
 			m.link.Close()
 			c.connectMember(m)
 		}
 	}
+	c.checkRelay()
 	c.sendRound(nil)
 	// Without a majority nothing else would empty the list.
 	c.waiters = slices.DeleteFunc(c.waiters, func(w waiter[T]) bool { return !w.tag.IsLive() })
@@ -276,7 +298,8 @@ func (c *Confirmer[T]) handleAnswer(index int, answer *genpinv1.ConfirmResponse)
 		return
 	}
 	c.confirmedAt, confirmation.ReceivedAt = c.now, c.now
-	confirmation.Leader = int(c.members[confirmation.Leader].specification.ID)
+	c.leader = c.members[confirmation.Leader]
+	confirmation.Leader = int(c.getLeaderRoute().specification.ID)
 	if confirmation.RetentionWindow != 0 {
 		confirmation.LeaseReduction = max(c.retentionWindow-confirmation.RetentionWindow, 0)
 	}
@@ -319,6 +342,7 @@ func (c *Confirmer[T]) TakeRoundCount() int {
 // Close closes the links, and leaves the LoopSet.
 func (c *Confirmer[T]) Close() {
 	c.loop.Set.mask.And(^c.loop.getBit())
+	c.closeRelay()
 	for _, m := range c.members {
 		m.link.Close()
 	}

@@ -25,7 +25,8 @@ type Confirmation struct {
 	RetentionWindow, LeaseReduction time.Duration
 	// GrantWindow is the leader's, or 0.
 	GrantWindow time.Duration
-	// Leader is the index of the leader's answer. A Confirmer replaces it by the leader's member id.
+	// Leader is the index of the leader's answer. A Confirmer replaces it by the id of the member that has sent
+	// that answer, which is the leader or relays for it.
 	Leader int
 }
 

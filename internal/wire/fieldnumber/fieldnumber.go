@@ -16,6 +16,7 @@ const (
 	ConfirmRequestGrantWindowNs            = 5
 	ConfirmRequestLoopBit                  = 6
 	ConfirmRequestLoopMask                 = 7
+	ConfirmRequestMayRelay                 = 8
 	ContextRequestBatchRequests            = 1
 	ContextRequestID                       = 1
 	ContextRequestRequest                  = 3
