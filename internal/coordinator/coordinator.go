@@ -38,6 +38,9 @@ type coordinator struct {
 	// leadership is nil unless this member leads.
 	leadership atomic.Pointer[leadership]
 
+	// isSuperseded is set by checkSupersession.
+	isSuperseded atomic.Bool
+
 	// sequencerSite is that of the sequencer's leader at the last read of the head, or nil.
 	sequencerSite atomic.Pointer[string]
 

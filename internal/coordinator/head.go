@@ -27,9 +27,11 @@ func (c *coordinator) followHead(ctx context.Context) {
 	var lastHead uint64
 	var lastActivity time.Duration
 	for ctx.Err() == nil {
-		if head, err := c.syncHead(ctx, client); err == nil && head != lastHead {
+		head, err := c.syncHead(ctx, client)
+		if err == nil && head != lastHead {
 			lastHead, lastActivity = head, c.getTime()
 		}
+		c.checkSupersession(head != 0)
 		switch {
 		case c.leadership.Load() == nil:
 			c.waitForHeadRequest(ctx, followerHeadInterval)
@@ -38,6 +40,20 @@ func (c *coordinator) followHead(ctx context.Context) {
 		default:
 			c.waitForHeadRequest(ctx, idleHeadInterval)
 		}
+	}
+}
+
+// checkSupersession sets isSuperseded while this member cannot read a head of its own history, in which no group has
+// changed, and the outbox reports another history in which set 0 has. Its own is then that of a second cluster.
+func (c *coordinator) checkSupersession(hasReadHead bool) {
+	if hasReadHead {
+		c.node.ForgetOutboxHistory()
+	}
+	ownID, outboxID := c.stateMachine.getState().historyID, c.node.GetOutboxHistoryID()
+	isSuperseded := ownID != 0 && outboxID != 0 && outboxID != ownID && c.node.GetMembers().GetHistoryID() != ownID
+	if wasSuperseded := c.isSuperseded.Swap(isSuperseded); isSuperseded && !wasSuperseded {
+		c.node.Logger.Error("this node belongs to a second cluster with its cluster_id, and confirms no reads; see the log of outbox set 0",
+			"history_id", ownID, "outbox_history_id", outboxID)
 	}
 }
 

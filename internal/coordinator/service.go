@@ -50,7 +50,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 	for {
 		c.gateways.recordRequest(gateway, request)
 		state, voters := c.group.GetQuorumState()
-		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving, Term: state.Term, MemberId: memberID}
+		*response = genpinv1.ConfirmResponse{Id: request.Id, IsServing: state.Serving && !c.isSuperseded.Load(), Term: state.Term, MemberId: memberID}
 		if l := c.leadership.Load(); state.IsLeader && l != nil && l.term == state.Term {
 			current := l.announcement.Load()
 			now := c.getTime()

@@ -128,6 +128,7 @@ func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD
 
 // checkCallingNode refuses a node with another layout or an earlier format, or one that is no member.
 func (n *Node) checkCallingNode(ctx context.Context, method string, headers metadata.MD) error {
+	n.recordPeerCall(method, getHeader(headers, callerHeader))
 	// A caller that is wrong about the members must be able to learn them.
 	isMembershipCall := strings.HasPrefix(method, "/genpin.v1.MembershipService/")
 	if err := n.checkLayout(getHeader(headers, callerHeader), getHeader(headers, layoutHeader), !isMembershipCall); err != nil {

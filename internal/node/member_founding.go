@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,14 +25,19 @@ import (
 // An empty node of outbox set 0 whose backup location is not mounted looks like a node of a new cluster. If its set has
 // grown since the cluster file was written, it would found a second cluster. Two rules oppose that:
 //
-//   - It founds none until every other disk of its file is known to be unused (waitForFileDisks).
-//   - If those disks were lost too, it leaves its history as soon as it learns of the first one (supersedeHistory).
-//     Its gateways then refuse reads (GetOutboxHistoryID).
+//   - It founds none until every other disk of its file is known to be unused, nor while a member that its file
+//     lacks calls it (waitForFileDisks).
+//   - If those disks were lost too and no such call arrives, it leaves its history as soon as it learns of the first one
+//     (supersedeHistory). Its gateways and coordinators then refuse reads (GetOutboxHistoryID).
 
 const (
 	// emptyFileName exists from the creation of a data directory until its node has observed a history.
 	emptyFileName       = "empty"
 	foundingLogInterval = 10 * time.Second
+	// peerCallDelay exceeds the interval at which a member tries to connect to a peer that is down.
+	peerCallDelay = 400 * time.Millisecond
+	// unknownPeerTimeout exceeds the interval at which a member repeats a stream that a peer has refused.
+	unknownPeerTimeout = 5 * time.Second
 )
 
 var errDiskUsed = errors.New("its data directory belongs to a cluster that exists; empty it if that is a previous one with this cluster_id")
@@ -82,6 +88,15 @@ func (n *Node) waitForFileDisks(ctx context.Context) {
 	pendingLog := rate.Sometimes{Interval: foundingLogInterval}
 	for start := time.Now(); n.mayFoundCluster() && ctx.Err() == nil; _ = wait.Sleep(ctx, confirmationInterval) {
 		errs := n.checkFileNodes(ctx, pending)
+		if n.mayHaveUnknownPeers() {
+			if peer := n.memberService.peerCalls.unknown.Load(); peer != nil {
+				pendingLog.Do(func() {
+					n.Logger.Warn("no new cluster starts while a member that the cluster file lacks calls this node. "+
+						"Mount backup_url, or stop that member if it belongs to a previous cluster", "member", peer.name)
+				})
+			}
+			continue
+		}
 		if pending = slices.DeleteFunc(pending, func(spec *cluster.Node) bool { return errs[spec.Name] == nil }); len(pending) == 0 {
 			// After a crash, the others must not take the cluster that this node is founding for an earlier one.
 			n.removeEmptyFile()
@@ -100,6 +115,31 @@ func (n *Node) waitForFileDisks(ctx context.Context) {
 			})
 		}
 	}
+}
+
+// peerCalls is what the calls of Raft members show to a node that might found a cluster.
+type peerCalls struct {
+	listenTime atomic.Pointer[time.Time]
+	// unknown is the latest call of a member that this node's views lack.
+	unknown atomic.Pointer[peerCall]
+}
+
+type peerCall struct {
+	name string
+	time time.Time
+}
+
+func (n *Node) recordPeerCall(method, callerName string) {
+	if method == "/genpin.v1.ReplicationService/Send" && n.GetMembers().FindNode(callerName).Name == "" {
+		n.memberService.peerCalls.unknown.Store(&peerCall{callerName, time.Now()})
+	}
+}
+
+// mayHaveUnknownPeers reports whether members that have joined this node's group call it, or have had no time to.
+func (n *Node) mayHaveUnknownPeers() bool {
+	listenTime, peer := n.memberService.peerCalls.listenTime.Load(), n.memberService.peerCalls.unknown.Load()
+	hasListened := listenTime != nil && time.Since(*listenTime) > n.Timing.Extend(peerCallDelay, 4)
+	return n.GetOwnView().IsInitial() && (!hasListened || peer != nil && time.Since(peer.time) < unknownPeerTimeout)
 }
 
 // checkFileNodes returns the result of checkFileNode by node name.
@@ -171,6 +211,29 @@ func (r *memberRegistry) recordOutboxHistory(name string, response *membershippb
 	r.outboxHistoryID.Store(historyID)
 }
 
-// GetOutboxHistoryID returns the history that a node of the file's set 0 has last reported, or 0 if no group has changed in
-// it. It is 0 in an outbox node or a coordinator.
+// recordCallersHistory is recordOutboxHistory for a coordinator, which gets the views from the outbox's calls.
+func (n *Node) recordCallersHistory(callerName string, request *membershippb.ExchangeViewsRequest) {
+	view, err := membership.DecodeView(request.Newer.GetViews()[uint32(GetViewIndex(cluster.RoleOutbox, 0))])
+	if err == nil && !view.IsInitial() && (request.IsServingOutbox || n.initial.OutboxSets[0].FindByName(callerName).ID != 0) {
+		n.outboxHistoryID.Store(view.GetHistoryID())
+	}
+}
+
+// sendViewsToFileCoordinators runs while a removed node of set 0 waits. It does not listen, and the coordinators of its
+// file may be those of a second cluster that it has founded, which no other node calls.
+func (n *Node) sendViewsToFileCoordinators(ctx context.Context) {
+	for wait.SleepAligned(ctx, viewWaitDuration/2) == nil {
+		for _, name := range n.initial.Coordinators.ListNames() {
+			callContext, cancel := context.WithTimeout(ctx, memberCallTimeout)
+			_ = n.ExchangeViews(callContext, name) // The next iteration repeats a failed call.
+			cancel()
+		}
+	}
+}
+
+// GetOutboxHistoryID returns the history that a node of set 0 has last reported, or 0 if no group has changed in it. It is
+// 0 in an outbox node.
 func (r *memberRegistry) GetOutboxHistoryID() uint64 { return r.outboxHistoryID.Load() }
+
+// ForgetOutboxHistory makes GetOutboxHistoryID return 0 until the next report.
+func (r *memberRegistry) ForgetOutboxHistory() { r.outboxHistoryID.Store(0) }

@@ -45,8 +45,9 @@ func (n *Node) getViewIndex() int { return GetViewIndex(n.Spec.Role, n.Spec.Set)
 // memberService implements MembershipService.
 type memberService struct {
 	membershippb.UnimplementedMembershipServiceServer
-	node *Node
-	host atomic.Pointer[MemberHost]
+	node      *Node
+	host      atomic.Pointer[MemberHost]
+	peerCalls peerCalls
 }
 
 // ExchangeViews implements MembershipService.
@@ -61,6 +62,9 @@ func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb
 	if request.IsServingOutbox && s.node.Spec.Role.HasRaftGroups() {
 		view, _ := membership.DecodeView(request.Newer.GetViews()[uint32(s.node.getViewIndex())]) // mergeViews has checked it.
 		s.node.supersedeHistory(view, GetCallerName(ctx))
+	}
+	if s.node.Spec.Role == cluster.RoleCoordinator {
+		s.node.recordCallersHistory(GetCallerName(ctx), request)
 	}
 	// The confirmation applies to the views that are loaded after it. No view corrects a caller whose cluster file lists
 	// the successors of a group that has never changed.

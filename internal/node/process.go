@@ -86,6 +86,9 @@ func (n *Node) waitUntilMember(ctx context.Context, isJoining bool) (membership.
 			n.Logger.Warn("this node is not a member of the cluster, and waits for `genpin member add` or `genpin member replace`",
 				"was_removed", view.FindRemoved(n.Name).ID != 0)
 			following.Go(func() { n.maintainViews(ctx) })
+			if n.isInOutboxSetZero() && view.FindRemoved(n.Name).ID != 0 {
+				following.Go(func() { n.sendViewsToFileCoordinators(ctx) })
+			}
 		}
 		if err := wait.Receive(ctx, changed); err != nil {
 			return view, err

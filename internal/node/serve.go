@@ -42,6 +42,7 @@ func (n *Node) Serve(ctx context.Context) error {
 	}
 	n.Logger.Info("listening", "role", n.Spec.Role, "address", grpcAddress, "http_address", httpAddress, "tls", n.credentials != nil)
 
+	n.memberService.peerCalls.listenTime.Store(new(time.Now()))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { n.maintainViews(ctx); return nil })
 	group.Go(func() error { n.Sites.run(ctx); return nil })
