@@ -83,8 +83,11 @@
 // is never more than one change behind its own log (memoryLog.InitialState).
 //
 // The electorate is the voters of the newest settled configuration and of a later one, in the most complete log that a
-// recovery hears of. Three more rules apply to step 1:
+// recovery hears of. Four more rules apply to step 1:
 //
+//   - A voter that has been silent for 200 ticks is not needed if every quorum has a serving peer. Those have recovered, so
+//     they hold every committed entry, and a fence (see Skipping a member) voids what the silent voter has counted. So the
+//     third of five members can restart while two are lost.
 //   - A member outside the electorate needs only a serving majority that includes the leader. Nothing that it may have
 //     forgotten counts. So a new or demoted member can join while a voter is lost.
 //   - A member also needs every active member of its view that has never voted in that log. After a group has grown, all

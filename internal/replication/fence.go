@@ -2,7 +2,7 @@ package replication
 
 import "go.etcd.io/raft/v3/raftpb"
 
-// A member that recovery skips may still run, and hold a vote or an acknowledgement that the recovering member's disk
+// A member that recovery skips or omits may still run, and hold a vote or an acknowledgement that the recovering member's disk
 // has lost. With one more from another member it would win an election or commit an entry. So the recovering member
 // first moves all remaining members to a fence term, above every term in which that can happen
 // (journal/raft-fence.md). Invariants:
@@ -15,10 +15,11 @@ import "go.etcd.io/raft/v3/raftpb"
 // fenceTermDistance is added to the highest reported term. One term above that may have an unheard candidate.
 const fenceTermDistance = 2
 
-// needsFence reports whether a voter is skipped, and every quorum has one of the remaining peers. Otherwise the
+// needsFence reports whether a voter is skipped or omitted, and every quorum has one of the remaining peers. Otherwise the
 // skipped members and this one can have decided alone, and nothing but this member's own disk protects that.
 func (r *recovery) needsFence() bool {
-	return r.electorate.getVoters()&r.skipped != 0 && r.electorate.intersectsEveryQuorum(^r.skipped.addMember(r.id))
+	unheard := r.skipped | r.omitted
+	return r.electorate.getVoters()&unheard != 0 && r.electorate.intersectsEveryQuorum(^unheard.addMember(r.id))
 }
 
 // isFenced reports whether every usable report has reached fenceTerm, which it sets at its first call.

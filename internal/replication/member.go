@@ -218,6 +218,10 @@ func (m *member) tick() {
 	m.repeatSkips()
 	if m.recovery != nil {
 		m.recovery.tick(m.contacts)
+		// A member of release 1f8b8a7 does not bound its campaigns, as the fence requires.
+		if m.areChangesEnabled || m.log.configurations.getLatest().id.index != 0 {
+			m.recovery.silent = m.getSilentPeers()
+		}
 		if isRetryDue && m.recovery.phase == phaseCollecting {
 			m.recovery.completeRound(m.getReportWithTerms()) // The view may have changed.
 			m.continueRecovery()

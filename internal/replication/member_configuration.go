@@ -182,18 +182,21 @@ func restoreDemotedVoter(voters, skipped memberSet, view membership.View) member
 // listBlockingVoters returns the silent voters without which a serving member has no leader, if skipping them would
 // let the demoted member vote in their place.
 func (m *member) listBlockingVoters() []uint64 {
-	var silent memberSet
-	for _, peer := range m.peerIDs {
-		if m.contacts.isSilent(peer) {
-			silent = silent.addMember(peer)
-		}
-	}
-	voters := m.configuration.voters
+	voters, silent := m.configuration.voters, m.getSilentPeers()
 	isBlocked := m.election.leader == raft.None && !voters.hasQuorum(^silent)
 	if !isBlocked || !restoreDemotedVoter(voters, silent, m.view).hasQuorum(^silent) {
 		return nil
 	}
 	return (voters & silent &^ m.configuration.skipped).listIDs()
+}
+
+func (m *member) getSilentPeers() (silent memberSet) {
+	for _, peer := range m.peerIDs {
+		if m.contacts.isSilent(peer) {
+			silent = silent.addMember(peer)
+		}
+	}
+	return silent
 }
 
 // omitObservers returns members without the observers.

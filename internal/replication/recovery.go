@@ -29,7 +29,7 @@ const (
 // machine: the member sends its requests and stores what it copies.
 //
 // It needs the report of every voter of the electorate, because any one of them may hold the only other copy of an entry
-// that this member acknowledged. It asks twice, because a member that restarted during a round may have reported before
+// that this member acknowledged, unless every quorum has a serving peer. It asks twice, because a member that restarted during a round may have reported before
 // it lost, or recovered, such an entry. It asks every member of the view, since its own log may name outdated voters.
 type recovery struct {
 	id   uint64
@@ -38,6 +38,9 @@ type recovery struct {
 	isViewUnconfirmed bool
 	// skipped are the members that an operator has declared lost.
 	skipped memberSet
+	// silent are the peers that have not answered for the silence timeout. omitted are the voters among them that the
+	// current round does without.
+	silent, omitted memberSet
 	// electorate follows from this member's log and the reports of the current round. required are the peers whose
 	// reports end that round.
 	electorate electorate
@@ -120,11 +123,14 @@ func (r *recovery) addReport(peer, nonce uint64, peerReport, own report) bool {
 // selectRequiredPeers sets electorate and required from allReports, which include this member's own.
 func (r *recovery) selectRequiredPeers(allReports map[uint64]report) {
 	found, sources := findElectorate(allReports, r.id, r.view)
-	r.electorate = found.restoreDemotedVoters(r.skipped, r.view)
+	r.electorate, r.omitted = found.restoreDemotedVoters(r.skipped, r.view), 0
 	if r.required = r.electorate.findLearnerWitnesses(allReports, r.id); r.required != 0 {
 		return
 	}
 	r.required = r.electorate.getVoters()
+	if r.electorate.intersectsEveryQuorum(r.getServingPeers() &^ r.silent) {
+		r.required &^= r.silent
+	}
 	// After the group has grown, all voters of an old log can have old disks, and still be a minority.
 	source := allReports[sources.listIDs()[0]]
 	r.required |= selectMembers(r.view, membership.StateActive) &^ source.configuration.pastVoters
@@ -141,6 +147,7 @@ func (r *recovery) selectRequiredPeers(allReports map[uint64]report) {
 		r.required |= sources
 	}
 	r.required &^= r.skipped.addMember(r.id)
+	r.omitted = r.electorate.getVoters() & r.silent &^ r.required
 }
 
 // completeRound ends the round if it has the required reports. It returns true if the member has something to do at once.
@@ -162,7 +169,7 @@ func (r *recovery) completeRound(own report) bool {
 		r.beginRound(r.reports)
 		return false
 	}
-	if r.isViewUnconfirmed && r.isColdStart() || r.needsFence() && !r.isFenced(own) {
+	if (r.isViewUnconfirmed || r.omitted&^r.skipped != 0) && r.isColdStart() || r.needsFence() && !r.isFenced(own) {
 		r.beginRound(r.reports)
 		return false
 	}

@@ -578,9 +578,13 @@ func (s *simulation) observeConfiguration(m *member) {
 	}
 }
 
-// checkReporters fails if a voter has recovered without another, by what all logs together show.
+// checkReporters fails if a voter has recovered without another, by what all logs together show, unless it has
+// fenced the other and every quorum has a serving peer.
 func (s *simulation) checkReporters(n *simulatedNode, r *recovery) {
 	omitted := n.constantVoters.removeMember(n.id) &^ r.required &^ r.skipped
+	if r.fenceTerm != 0 && !r.isColdStart() {
+		omitted &^= r.omitted
+	}
 	isExempt := s.hasSeveralHistories || !n.constantVoters.contains(n.id)
 	s.require(isExempt || omitted == 0, "member %d has recovered without the voters %v", n.id, omitted.listIDs())
 }

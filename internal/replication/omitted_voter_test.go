@@ -1,0 +1,59 @@
+package replication
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// newGroupOfFourVoters returns a group of five that has demoted a lost member. The voters are in nodes, the leader first.
+func newGroupOfFourVoters() (*simulation, []*simulatedNode) {
+	s, nodes := newGroupOfFive()
+	s.crashNode(nodes[4], forever)
+	s.runSteps(demotionSteps)
+	return s, nodes[:4]
+}
+
+func TestThirdOfFiveRestartsWhileTwoAreLost(t *testing.T) {
+	s, nodes := newGroupOfFourVoters()
+	s.crashNode(nodes[3], forever)
+	for _, restarted := range nodes[:3] {
+		s.crashNode(restarted, s.step+1)
+		s.replaceDisk(restarted)
+		s.runSteps(demotionSteps)
+		s.requireProgress(t, nodes[:3]...)
+	}
+
+	// One serving peer does not intersect every quorum.
+	s.crashNode(nodes[0], s.step+1)
+	s.crashNode(nodes[1], s.step+1)
+	s.runSteps(2 * demotionSteps)
+	require.Equal(t, []uint64{nodes[3].id}, nodes[0].member.listAwaitedPeers())
+}
+
+// The silent leader has the acknowledgement of the lost disk, so one more would commit an entry that two voters lack.
+func TestOmittedLeaderCannotUseAForgottenAcknowledgement(t *testing.T) {
+	s, nodes := newGroupOfFourVoters()
+	leader, b, c := nodes[0], nodes[1], nodes[2]
+	proposed, err := leader.member.propose([]byte("entry"))
+	require.NoError(t, err)
+	s.runPartition(3*stepsPerTick, leader, b)
+	require.True(t, b.disk.terms.contains(proposed))
+
+	s.crashNode(b, s.step)
+	s.replaceDisk(b)
+	s.startNode(b)
+	leader.resumeStep = forever
+	s.runWithFilter(func(m message) bool {
+		isCampaign := m.raft.GetType() == raftpb.MsgPreVote || m.raft.GetType() == raftpb.MsgVote
+		return m.from != leader.id && m.to != leader.id && !isCampaign
+	}, b.member.isServing)
+	require.False(t, b.disk.terms.contains(proposed))
+	leader.resumeStep = 0
+
+	s.runPartition(6*stepsPerTick, leader, c)
+	require.Less(t, leader.member.commitIndex, proposed.index)
+	s.runPartition(demotionSteps, nodes[1:]...)
+	s.requireProgress(t, nodes...)
+}
