@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net"
 	"strconv"
 	"strings"
@@ -37,7 +38,9 @@ type fakeCluster struct {
 	// onGetSchema, if set, runs before GetSchema answers.
 	onGetSchema       func(context.Context)
 	lastOpenRequestID atomic.Uint64
-	schema            atomic.Pointer[genpinv1.Schema]
+	// minMaxEpoch is the lowest max_epoch that OpenStream accepts, and lastMaxEpoch the last that it has accepted.
+	minMaxEpoch, lastMaxEpoch atomic.Uint64
+	schema                    atomic.Pointer[genpinv1.Schema]
 	genpinv1.UnimplementedReadServiceServer
 	genpinv1.UnimplementedAppendServiceServer
 
@@ -96,6 +99,10 @@ func (c *fakeCluster) OpenStream(_ context.Context, request *genpinv1.OpenStream
 	if c.isOpenRefused.Load() {
 		return nil, status.Error(codes.Unknown, "the outcome is unknown")
 	}
+	if epoch := c.minMaxEpoch.Load(); request.MaxEpoch != nil && *request.MaxEpoch < epoch {
+		return nil, apierror.New(apierror.StaleRequest, "max_epoch is too low").With(apierror.KeyValue, fmt.Sprint(epoch))
+	}
+	c.lastMaxEpoch.Store(request.GetMaxEpoch())
 	if request.ExpectedEpoch != 0 {
 		if epoch := 1 + c.successorCount.Load() + c.renewalCount.Load(); request.ExpectedEpoch != epoch {
 			return nil, apierror.New(apierror.StreamFenced, "the stream has epoch %d", epoch)

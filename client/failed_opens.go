@@ -1,16 +1,39 @@
 package client
 
 import (
+	"context"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/apierror"
 )
 
 // maxFailedOpens bounds the memory of a client that never repeats its calls.
 const maxFailedOpens = 4096
+
+// openStream makes attempts that fence no producer which opens the stream after they were sent.
+func (c *Client) openStream(ctx context.Context, request *genpinv1.OpenStreamRequest) (*genpinv1.StreamState, error) {
+	for maxEpoch := uint64(0); ; {
+		attempt := proto.CloneOf(request)
+		// Such a request has a condition already.
+		if request.ExpectedEpoch == 0 && request.PreviousRequestId == 0 {
+			attempt.MaxEpoch = new(maxEpoch)
+		}
+		state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, attempt)
+		if apierror.GetReason(err) != apierror.StaleRequest {
+			return state, err
+		}
+		epoch, _ := strconv.ParseUint(apierror.FromError(err).Metadata[apierror.KeyValue], 10, 64)
+		if epoch <= maxEpoch {
+			return nil, err
+		}
+		maxEpoch = epoch
+	}
+}
 
 // openKey is what must be equal for one OpenProducer to repeat another: the encoded request without its id.
 type openKey string

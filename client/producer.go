@@ -138,11 +138,11 @@ func (c *Client) OpenProducer(ctx context.Context, stream string, options ...Pro
 	if isOwnRequestID {
 		request.RequestId = c.failedOpens.takeRequestID(request)
 	}
-	state, err := callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, request)
+	state, err := c.openStream(ctx, request)
 	if isOwnRequestID && apierror.GetReason(err) == apierror.StreamFenced {
 		// An earlier attempt with this id has taken effect and was superseded, so no delayed one can fence this producer.
 		request.RequestId = rand.Uint64()
-		state, err = callOutbox(ctx, c, genpinv1.AppendServiceClient.OpenStream, request)
+		state, err = c.openStream(ctx, request)
 	}
 	if err != nil {
 		// The caller may repeat an id of its own, and two producers with one id would share an epoch.

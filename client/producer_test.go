@@ -63,6 +63,13 @@ func TestOnlyAFailedOpenIsRepeatedWithItsRequestID(t *testing.T) {
 	require.NotEqual(t, failedID, openStream("a", false))
 }
 
+func TestOpenNamesTheEpochThatItReplaces(t *testing.T) {
+	cluster := &fakeCluster{}
+	cluster.minMaxEpoch.Store(7)
+	openTestProducer(t, cluster)
+	require.EqualValues(t, 7, cluster.lastMaxEpoch.Load())
+}
+
 func TestAppendsNameTheRequestThatOpenedTheStream(t *testing.T) {
 	cluster := &fakeCluster{}
 	_, err := openTestProducer(t, cluster).Append(t.Context(), nil, []byte("1"))

@@ -178,6 +178,24 @@ def test_delayed_open_does_not_fence_the_producer_of_its_repetition(client: genp
         producer.append([genpin.put_node("delayed-open", "t")])
 
 
+def test_delayed_open_does_not_fence_the_producer_of_another_client(client: genpin.Client) -> None:
+    delayed: list[Call] = []
+
+    def handle(call: Call) -> None:
+        delayed.append(call)
+        call.outcome = new_timeout_error("the test")
+
+    with intercept_call(client, "OpenStream", handle), pytest.raises(genpin.UnavailableError):
+        client.open_producer("abandoned-open")
+    client._cluster.failed_open_ids.clear()  # Another client does not know the request_id.
+    producer = client.open_producer("abandoned-open")
+    delivery = Call(delayed[0].pool, delayed[0].method, delayed[0].request, client._cluster.get_deadline())
+    client._drivers.run_call(delivery)
+    assert isinstance(delivery.outcome, genpin.GenpinError)
+    assert delivery.outcome.reason == "STALE_REQUEST"
+    producer.append([genpin.put_node("abandoned-open", "t")])
+
+
 def test_open_succeeds_after_the_failed_call_was_superseded(client: genpin.Client) -> None:
     def lose_response(call: Call) -> None:
         client._drivers.run_call(call)

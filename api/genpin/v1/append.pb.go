@@ -1835,8 +1835,8 @@ type OpenStreamRequest struct {
 	RequestId uint64 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// Declares that the stream follows a source, until it is deleted. Its lag is the age of its latest source_marker, and is
 	// unknown before the first. The staleness of a read that uses its data includes that lag. The stream does not expire.
-	// A new source applies to every read from when the call returns, except to an answer without a lease at a site that is
-	// cut off. So the call needs a majority of the coordinators, and takes up to grant_window while a gateway is cut off.
+	// A new source applies to every read from when the call returns. So the call needs a majority of the coordinators, and
+	// waits for as long as a gateway that is cut off may answer: grant_window, or with sites from 1 to 10 minutes.
 	FollowsSource bool `protobuf:"varint,3,opt,name=follows_source,json=followsSource,proto3" json:"follows_source,omitempty"`
 	// A full partition deletes its least recently used temporary stream to make room for a new stream.
 	// Opening a stream without this field makes it permanent.
@@ -1867,8 +1867,11 @@ type OpenStreamRequest struct {
 	MappingDigest uint64 `protobuf:"fixed64,10,opt,name=mapping_digest,json=mappingDigest,proto3" json:"mapping_digest,omitempty"`
 	// Keeps the marker of a stream that has no mapping_digest yet.
 	IsMappingUnchanged bool `protobuf:"varint,11,opt,name=is_mapping_unchanged,json=isMappingUnchanged,proto3" json:"is_mapping_unchanged,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Keeps an attempt that outlasts its caller from fencing a later producer. Send 0 at first. If the stream has a higher
+	// epoch, the call fails with STALE_REQUEST and names that as its value; repeat it with that.
+	MaxEpoch      *uint64 `protobuf:"varint,12,opt,name=max_epoch,json=maxEpoch,proto3,oneof" json:"max_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OpenStreamRequest) Reset() {
@@ -1976,6 +1979,13 @@ func (x *OpenStreamRequest) GetIsMappingUnchanged() bool {
 		return x.IsMappingUnchanged
 	}
 	return false
+}
+
+func (x *OpenStreamRequest) GetMaxEpoch() uint64 {
+	if x != nil && x.MaxEpoch != nil {
+		return *x.MaxEpoch
+	}
+	return 0
 }
 
 type DeleteStreamRequest struct {
@@ -3315,7 +3325,7 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x04item\x18\x02 \x01(\v2\x0f.genpin.v1.ItemR\x04item\x12\x10\n" +
 	"\x03row\x18\x03 \x01(\tR\x03row\x12\x16\n" +
 	"\x06column\x18\x04 \x01(\tR\x06column\x12\x14\n" +
-	"\x05cause\x18\x05 \x01(\tR\x05cause\"\xe6\x03\n" +
+	"\x05cause\x18\x05 \x01(\tR\x05cause\"\x96\x04\n" +
 	"\x11OpenStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x1d\n" +
 	"\n" +
@@ -3329,7 +3339,10 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\twrite_set\x18\t \x01(\v2\x13.genpin.v1.WriteSetR\bwriteSet\x12%\n" +
 	"\x0emapping_digest\x18\n" +
 	" \x01(\x06R\rmappingDigest\x120\n" +
-	"\x14is_mapping_unchanged\x18\v \x01(\bR\x12isMappingUnchanged\"C\n" +
+	"\x14is_mapping_unchanged\x18\v \x01(\bR\x12isMappingUnchanged\x12 \n" +
+	"\tmax_epoch\x18\f \x01(\x04H\x00R\bmaxEpoch\x88\x01\x01B\f\n" +
+	"\n" +
+	"_max_epoch\"C\n" +
 	"\x13DeleteStreamRequest\x12\x16\n" +
 	"\x06stream\x18\x01 \x01(\tR\x06stream\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\x16\n" +
@@ -3624,6 +3637,7 @@ func file_genpin_v1_append_proto_init() {
 		(*PutVector_Text)(nil),
 		(*PutVector_TextSha256)(nil),
 	}
+	file_genpin_v1_append_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1670,6 +1670,11 @@ func (m *OpenStreamRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxEpoch != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxEpoch))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsMappingUnchanged {
 		i--
 		if m.IsMappingUnchanged {
@@ -3522,6 +3527,9 @@ func (m *OpenStreamRequest) SizeVT() (n int) {
 	}
 	if m.IsMappingUnchanged {
 		n += 2
+	}
+	if m.MaxEpoch != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8222,6 +8230,26 @@ func (m *OpenStreamRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsMappingUnchanged = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15362,6 +15390,26 @@ func (m *OpenStreamRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsMappingUnchanged = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxEpoch", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxEpoch = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

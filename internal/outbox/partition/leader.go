@@ -2,6 +2,7 @@ package partition
 
 import (
 	"slices"
+	"strconv"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -116,6 +117,20 @@ func newNextEpoch(current *outboxpb.StreamRecord) *outboxpb.StreamRecord {
 	}
 }
 
+// checkMaxEpoch refuses a request that was sent before the current epoch began. current may be nil.
+func (l *Leader) checkMaxEpoch(request *genpinv1.OpenStreamRequest, current *outboxpb.StreamRecord) error {
+	epoch := current.GetEpoch()
+	// The stream may have been opened and deleted since. A source without a producer would fail reads.
+	if current == nil && request.FollowsSource {
+		epoch = l.maxExpiredEpoch
+	}
+	if request.MaxEpoch == nil || epoch <= *request.MaxEpoch {
+		return nil
+	}
+	return apierror.New(apierror.StaleRequest, "max_epoch is %d, but stream %q may have had epoch %d", *request.MaxEpoch, request.Stream, epoch).
+		With(apierror.KeyValue, strconv.FormatUint(epoch, 10))
+}
+
 // PlanOpen returns the entry that starts the stream's next epoch, or that repeats the current record if the request
 // started its epoch or the one that was renewed. It is a data entry, because only a cut shows that old disks lack an epoch.
 func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest, formatVersion uint32) (*outboxpb.EntryHeader, error) {
@@ -136,6 +151,9 @@ func (l *Leader) PlanOpen(request *genpinv1.OpenStreamRequest, formatVersion uin
 	if l.supersededOpens.containsRequest(request.Stream, request.RequestId) {
 		return nil, apierror.New(apierror.StreamFenced, "request_id %d has already opened stream %q, which was since opened again or deleted",
 			request.RequestId, request.Stream)
+	}
+	if err := l.checkMaxEpoch(request, current); err != nil {
+		return nil, err
 	}
 	var evicted []string
 	if current == nil {

@@ -41,6 +41,26 @@ func TestDelayedOpenDoesNotRecreateADeletedStream(t *testing.T) {
 	log.requireOpenIsRefused(t, delayed)
 }
 
+func TestOpenThatNeverTookEffectFencesNoLaterProducer(t *testing.T) {
+	log := newTestLog()
+	log.commitOpen(t, &genpinv1.OpenStreamRequest{Stream: "s", RequestId: 1, MaxEpoch: new(uint64(0))})
+	delayed := &genpinv1.OpenStreamRequest{Stream: "s", RequestId: 2, MaxEpoch: new(uint64(1)), FollowsSource: true}
+	live := &genpinv1.OpenStreamRequest{Stream: "s", RequestId: 3, MaxEpoch: new(uint64(1))}
+	log.commitOpen(t, live)
+	log.commitOpen(t, live)
+	requireStale := func() {
+		_, err := log.leader.PlanOpen(delayed, format.Current)
+		require.Equal(t, apierror.StaleRequest, apierror.GetReason(err))
+		require.Equal(t, "2", apierror.FromError(err).Metadata[apierror.KeyValue])
+	}
+	requireStale()
+	header, err := log.leader.PlanDeletion(&genpinv1.DeleteStreamRequest{Stream: "s"})
+	require.NoError(t, err)
+	log.commitEntry(header)
+	log.failOver(t)
+	requireStale()
+}
+
 func TestOnlyTheNewestSupersededOpensAreRetained(t *testing.T) {
 	log := newTestLog()
 	for index := range uint64(limits.RetainedOpenRequests + 2) {

@@ -238,7 +238,7 @@ class ProducerState:
 
 
 def open_stream(cluster: Cluster, request: append_pb2.OpenStreamRequest) -> Operation[ProducerState]:
-    """Start the next epoch of a stream. It sets request.request_id."""
+    """Start the next epoch of a stream. It sets request.request_id and request.max_epoch."""
     # Two producers with one request_id would share an epoch, so only one call of one process takes a failed call's.
     key = (request.SerializeToString(deterministic=True), get_fork_count())
     request_id = cluster.failed_open_ids.pop(key, 0) or secrets.randbits(64)
@@ -246,17 +246,31 @@ def open_stream(cluster: Cluster, request: append_pb2.OpenStreamRequest) -> Oper
     deadline = cluster.get_deadline()
     try:
         try:
-            state = yield from cluster.call_outbox("OpenStream", request, append_pb2.StreamState, deadline)
+            state = yield from _open_current_epoch(cluster, request, deadline)
         except StreamFencedError:
             # An earlier attempt with this id has taken effect and was superseded, so the outbox refuses delayed ones.
             request.request_id = request_id = secrets.randbits(64)
-            state = yield from cluster.call_outbox("OpenStream", request, append_pb2.StreamState, deadline)
+            state = yield from _open_current_epoch(cluster, request, deadline)
     except BaseException:  # a cancelled call may still arrive too
         if len(cluster.failed_open_ids) >= _MAX_FAILED_OPEN_COUNT:
             cluster.failed_open_ids.clear()
         cluster.failed_open_ids[key] = request_id
         raise
     return ProducerState(cluster, state, request_id)
+
+
+def _open_current_epoch(
+    cluster: Cluster, request: append_pb2.OpenStreamRequest, deadline: float
+) -> Operation[append_pb2.StreamState]:
+    """Make attempts that fence no producer which opens the stream after they were sent."""
+    request.max_epoch = 0
+    while True:
+        try:
+            return (yield from cluster.call_outbox("OpenStream", request, append_pb2.StreamState, deadline))
+        except GenpinError as error:
+            if error.reason != "STALE_REQUEST" or int(error.metadata["value"]) <= request.max_epoch:
+                raise
+            request.max_epoch = int(error.metadata["value"])
 
 
 def delete_stream(cluster: Cluster, stream: str) -> Operation[None]:

@@ -290,7 +290,7 @@ class MarkInvalid(_message.Message):
     def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., item: _Optional[_Union[Item, _Mapping]] = ..., row: _Optional[str] = ..., column: _Optional[str] = ..., cause: _Optional[str] = ...) -> None: ...
 
 class OpenStreamRequest(_message.Message):
-    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch", "previous_request_id", "max_source_lag", "write_set", "mapping_digest", "is_mapping_unchanged")
+    __slots__ = ("stream", "request_id", "follows_source", "is_temporary", "resume_transaction", "expected_epoch", "previous_request_id", "max_source_lag", "write_set", "mapping_digest", "is_mapping_unchanged", "max_epoch")
     STREAM_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     FOLLOWS_SOURCE_FIELD_NUMBER: _ClassVar[int]
@@ -302,6 +302,7 @@ class OpenStreamRequest(_message.Message):
     WRITE_SET_FIELD_NUMBER: _ClassVar[int]
     MAPPING_DIGEST_FIELD_NUMBER: _ClassVar[int]
     IS_MAPPING_UNCHANGED_FIELD_NUMBER: _ClassVar[int]
+    MAX_EPOCH_FIELD_NUMBER: _ClassVar[int]
     stream: str
     request_id: int
     follows_source: bool
@@ -313,7 +314,8 @@ class OpenStreamRequest(_message.Message):
     write_set: _common_pb2.WriteSet
     mapping_digest: int
     is_mapping_unchanged: bool
-    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ..., expected_epoch: _Optional[int] = ..., previous_request_id: _Optional[int] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ..., mapping_digest: _Optional[int] = ..., is_mapping_unchanged: bool = ...) -> None: ...
+    max_epoch: int
+    def __init__(self, stream: _Optional[str] = ..., request_id: _Optional[int] = ..., follows_source: bool = ..., is_temporary: bool = ..., resume_transaction: bool = ..., expected_epoch: _Optional[int] = ..., previous_request_id: _Optional[int] = ..., max_source_lag: _Optional[_Union[datetime.timedelta, _duration_pb2.Duration, _Mapping]] = ..., write_set: _Optional[_Union[_common_pb2.WriteSet, _Mapping]] = ..., mapping_digest: _Optional[int] = ..., is_mapping_unchanged: bool = ..., max_epoch: _Optional[int] = ...) -> None: ...
 
 class DeleteStreamRequest(_message.Message):
     __slots__ = ("stream", "epoch")
