@@ -65,6 +65,11 @@ func (c Cluster) IsRemovedGateway(name string) bool {
 	return slices.Contains(c.Coordinators.gateways, Member{Name: name, State: StateLeaving})
 }
 
+// IsRemovedMember reports whether name is that of a former outbox node or coordinator, and of no present node.
+func (c Cluster) IsRemovedMember(name string) bool {
+	return slices.ContainsFunc(c.ListViews(), func(view View) bool { return view.FindRemoved(name).ID != 0 }) && c.FindNode(name).Name == ""
+}
+
 // ListNodes returns the outbox nodes, the coordinators and the gateways. The placement has the store hosts.
 func (c Cluster) ListNodes() []Member {
 	return slices.Concat(c.ListOutboxMembers(), c.Coordinators.members, c.ListGateways())

@@ -20,6 +20,7 @@ import (
 	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/direct"
 	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/membership/membershippb"
 	"github.com/bilmora/genpin/internal/security"
 )
 
@@ -116,7 +117,11 @@ func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD
 	if target := getHeader(headers, targetHeader); target != "" && target != n.Name {
 		return ctx, apierror.New(apierror.IdentityMismatch, "the node at %s is %q, not %q", n.Spec.Address, n.Name, target)
 	}
-	admission, err := n.Authorizer.Authorize(getMethodScope(method), getTLSState(ctx), getHeader(headers, "authorization"))
+	scope := getMethodScope(method)
+	if method == membershippb.MembershipService_ExchangeViews_FullMethodName && n.hasRemovedCertificate(ctx) {
+		scope = security.ScopeNone
+	}
+	admission, err := n.Authorizer.Authorize(scope, getTLSState(ctx), getHeader(headers, "authorization"))
 	if err == nil {
 		err = n.checkCallingNode(ctx, method, headers)
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/membership/membershippb"
+	"github.com/bilmora/genpin/internal/security"
 )
 
 // MemberHost is the replication.Host of an outbox node or a coordinator.
@@ -53,6 +54,9 @@ type memberService struct {
 // ExchangeViews implements MembershipService.
 func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb.ExchangeViewsRequest,
 ) (*membershippb.ExchangeViewsResponse, error) {
+	if s.node.hasRemovedCertificate(ctx) {
+		request.Newer = nil
+	}
 	// A node that has no history yet may be part of a new cluster, and the caller a survivor of the previous one.
 	if s.node.observedHistoryID.Load() != 0 || request.IsServingOutbox {
 		if err := s.node.mergeViews(request.Newer); err != nil {
@@ -163,14 +167,23 @@ func (n *Node) checkChange(members membership.Cluster, change membership.Change)
 // checkCallerIsMember refuses a removed outbox node or coordinator, which may not know of its removal. It passes
 // the error of a forwarded request on to its client, which then tries another node.
 func (n *Node) checkCallerIsMember(callerName string) error {
-	members := n.GetMembers()
-	if callerName == "" || members.GetHistoryID() == 0 || members.FindNode(callerName).Name != "" {
-		return nil
-	}
-	for _, view := range members.ListViews() {
-		if view.FindRemoved(callerName).ID != 0 {
-			return apierror.New(apierror.NotLeader, "node %q was removed from the cluster", callerName)
-		}
+	if callerName != "" && n.GetMembers().IsRemovedMember(callerName) {
+		return apierror.New(apierror.NotLeader, "node %q was removed from the cluster", callerName)
 	}
 	return nil
+}
+
+// checkNodeCertificate refuses the certificate of a removed node, whatever name its caller states. The reason is that
+// of checkCallerIsMember.
+func (n *Node) checkNodeCertificate(name string) error {
+	members := n.GetMembers()
+	if members.IsRemovedMember(name) || members.IsRemovedGateway(name) && members.FindNode(name).Name == "" {
+		return apierror.New(apierror.NotLeader, "node %q was removed from the cluster, and its certificate is refused until `genpin member add` adds it again", name)
+	}
+	return nil
+}
+
+// hasRemovedCertificate reports whether the caller may only learn the views, which tell it of its removal or return.
+func (n *Node) hasRemovedCertificate(ctx context.Context) bool {
+	return n.checkNodeCertificate(security.GetNodeName(getTLSState(ctx))) != nil
 }

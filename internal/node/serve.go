@@ -42,6 +42,9 @@ func (n *Node) Serve(ctx context.Context) error {
 	}
 	n.Logger.Info("listening", "role", n.Spec.Role, "address", grpcAddress, "http_address", httpAddress, "tls", n.credentials != nil)
 
+	if n.Authorizer != nil {
+		n.Authorizer.CheckNode = n.checkNodeCertificate
+	}
 	n.memberService.peerCalls.listenTime.Store(new(time.Now()))
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { n.maintainViews(ctx); return nil })

@@ -29,6 +29,8 @@ type Authorizer struct {
 	grants     atomic.Pointer[map[[sha256.Size]byte]*Grant]
 	operations *prometheus.CounterVec
 	isInvalid  prometheus.Gauge
+	// CheckNode, if set before the first Authorize, returns why the certificate of the named node is refused, or nil.
+	CheckNode func(name string) error
 }
 
 // NewAuthorizer returns an Authorizer that accepts tokens, and registers its metrics.
@@ -99,6 +101,11 @@ func (a *Authorizer) FollowFile(ctx context.Context, path string, logger *slog.L
 func (a *Authorizer) Authorize(required Scope, connection *tls.ConnectionState, authorization string) (Admission, error) {
 	if a == nil {
 		return Admission{grant: insecureGrant}, nil
+	}
+	if name := GetNodeName(connection); name != "" && required != ScopeNone && a.CheckNode != nil {
+		if err := a.CheckNode(name); err != nil {
+			return Admission{}, err
+		}
 	}
 	scheme, secret, _ := strings.Cut(authorization, " ")
 	hasToken := strings.EqualFold(scheme, "Bearer")

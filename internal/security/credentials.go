@@ -1,7 +1,8 @@
 // Package security holds a cluster's certificates and bearer tokens, and decides what a caller may do.
 //
-// A client certificate issued by the cluster's authority permits everything. Any other caller reaches only the
-// public services, within the scopes of its token. No error or log line contains a secret.
+// A client certificate issued by the cluster's authority permits everything, unless its node was removed.
+// Any other caller reaches only the public services, within the scopes of its token.
+// No error or log line contains a secret.
 package security
 
 import (
@@ -10,6 +11,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -36,6 +38,17 @@ func getKeyPath(directory, name string) string { return filepath.Join(directory,
 
 // GetAuthorityPath returns the path of the certificate that clients must trust.
 func GetAuthorityPath(directory string) string { return getCertificatePath(directory, authorityName) }
+
+// GetNodeName returns the common name of the caller's verified certificate if that is a node's, and otherwise "".
+func GetNodeName(connection *tls.ConnectionState) string {
+	if connection == nil || len(connection.VerifiedChains) == 0 {
+		return ""
+	}
+	if leaf := connection.VerifiedChains[0][0]; slices.Contains(leaf.DNSNames, nodeServerName) {
+		return leaf.Subject.CommonName
+	}
+	return ""
+}
 
 // LoadAuthorities reads a PEM file of certificate authorities.
 func LoadAuthorities(path string) (*x509.CertPool, error) {
