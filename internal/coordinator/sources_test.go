@@ -184,6 +184,22 @@ func TestInterruptionOfTheClusterDelaysPublicationInsteadOfFailingReads(t *testi
 	}
 }
 
+// K1134. Only a member that has read the head before a marker existed can date it.
+func TestNewSourceLagsUnderANewLeaderOnlyUntilItsNextMarker(t *testing.T) {
+	h := newSourceHarness()
+	h.crm = &genpinv1.SourceProgress{Stream: "crm", Marker: sourcelag.UnreportedMarker, WriteSet: &genpinv1.WriteSet{Nodes: true}}
+	h.isSourceStopped = true
+	require.True(t, h.runFor(time.Second))
+	h.crm.Marker = h.head + 1
+	h.head += 2
+	h.restartLeader()
+	h.runFor(3 * sourceStep)
+	require.True(t, h.isLagging())
+	h.isSourceStopped = false
+	h.runStep()
+	require.False(t, h.isLagging())
+}
+
 func TestDeletionAppliesOnceItIsPublished(t *testing.T) {
 	h := newSourceHarness()
 	h.isSourceStopped = true

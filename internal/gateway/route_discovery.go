@@ -14,9 +14,10 @@ import (
 	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/outboxpb"
+	"github.com/bilmora/genpin/internal/wait"
 )
 
-// routeDiscovery gives a gateway that has started without a coordinator majority the routes that it needs to serve leases.
+// routeDiscovery gives a gateway without a coordinator majority the routes that it needs to serve leases.
 // The hosts of the cluster file, and those that subscribe to the outbox, say which shards they hold. A coordinator that remembers
 // routes adds the other hosts.
 type routeDiscovery struct {
@@ -35,6 +36,31 @@ func newRouteDiscovery(n *node.Node, apply func(*genpinv1.PublicationUpdate)) *r
 	return &routeDiscovery{
 		node: n, apply: apply,
 		reportedRoutes: map[string][]*genpinv1.ReplicaRoute{}, appliedPublications: map[string]*genpinv1.Publication{},
+	}
+}
+
+// startRouteQueries follows the moves of shards while a gateway has lost its leader for longer than a failover takes.
+// routes are the last of that leader.
+func startRouteQueries(ctx context.Context, n *node.Node, routes *genpinv1.RouteTable, apply func(*genpinv1.PublicationUpdate)) (stop func()) {
+	discovery := newRouteDiscovery(n, func(update *genpinv1.PublicationUpdate) { apply(&genpinv1.PublicationUpdate{Routes: update.Routes}) })
+	discovery.rememberRoutes(routes)
+	ctx, cancel := context.WithCancel(ctx)
+	var querying sync.WaitGroup
+	querying.Go(func() {
+		for wait.Sleep(ctx, watchSilenceTimeout) == nil {
+			discovery.queryNodes(ctx)
+		}
+	})
+	return func() {
+		cancel()
+		querying.Wait()
+	}
+}
+
+func (d *routeDiscovery) rememberRoutes(routes *genpinv1.RouteTable) {
+	d.rememberedRoutes = map[string][]*genpinv1.ReplicaRoute{}
+	for _, route := range routes.GetReplicas() {
+		d.rememberedRoutes[route.Node] = append(d.rememberedRoutes[route.Node], route)
 	}
 }
 
@@ -89,10 +115,7 @@ func (d *routeDiscovery) queryMember(ctx context.Context, member membership.Memb
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.rememberedRoutes = map[string][]*genpinv1.ReplicaRoute{}
-	for _, route := range update.Routes.Replicas {
-		d.rememberedRoutes[route.Node] = append(d.rememberedRoutes[route.Node], route)
-	}
+	d.rememberRoutes(update.Routes)
 	if proto.Equal(update.Publication, d.appliedPublications[member.Name]) {
 		// A remembered publication has no blocker, so applying it again would only erase the leader's.
 		d.applyRoutes(nil)
@@ -116,6 +139,9 @@ func (d *routeDiscovery) queryHost(ctx context.Context, store genpinv1.Store, ho
 	var routes []*genpinv1.ReplicaRoute
 	for position, shard := range response.Shards {
 		route := &genpinv1.ReplicaRoute{Node: host.Name, Address: host.Address, Store: store, Shard: shard}
+		if remembered := d.rememberedRoutes[host.Name]; len(remembered) > 0 {
+			route.Site = remembered[0].Site
+		}
 		if position < len(response.SplitCounts) {
 			route.SplitCount = response.SplitCounts[position]
 		}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -44,6 +45,9 @@ func (w *publicationWatcher) setLeader(id int) {
 func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.PublicationUpdate)) {
 	stopBlockerWatches := startBlockerWatches(ctx, w.node, apply)
 	defer func() { stopBlockerWatches() }()
+	var routes *genpinv1.RouteTable
+	stopRouteQueries := func() {}
+	defer func() { stopRouteQueries() }()
 	discovery := newRouteDiscovery(w.node, apply)
 	for queryDelay := firstQueryDelay; ctx.Err() == nil; queryDelay = memberQueryPeriod {
 		callContext, cancel := context.WithCancel(ctx)
@@ -56,11 +60,14 @@ func (w *publicationWatcher) run(ctx context.Context, apply func(*genpinv1.Publi
 			err := watchLeader(callContext, w.node, leader, true, func(update *genpinv1.PublicationUpdate) {
 				if !hasUpdate {
 					stopBlockerWatches()
+					stopRouteQueries()
 					hasUpdate = true
 				}
+				routes = cmp.Or(update.Routes, routes)
 				apply(update)
 			})
 			if hasUpdate {
+				stopRouteQueries = startRouteQueries(ctx, w.node, routes, apply)
 				stopBlockerWatches = startBlockerWatches(ctx, w.node, apply)
 			}
 			w.node.Logger.Debug("publication watch ended", "coordinator", leader.Name, "error", err)
