@@ -103,7 +103,7 @@
 //
 // Step 1 would keep a member from restarting while a voter is gone. So a leader demotes a voter that has been silent for
 // 200 ticks, or whose disk has been stalled for as long, if the others have caught up. It promotes that voter again once it has
-// caught up too. It demotes only one of an odd number, so a commit still needs two
+// caught up too. It demotes only one at a time, and of an odd number, so a commit still needs two
 // of three copies, or three of five. With five, a member that restarts before the demotion waits only until the three
 // others have committed it. With three it must wait for the silent one, which may have the only copy of its entries.
 //

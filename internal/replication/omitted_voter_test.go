@@ -1,10 +1,13 @@
 package replication
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/bilmora/genpin/internal/membership"
 )
 
 // newGroupOfFourVoters returns a group of five that has demoted a lost member. The voters are in nodes, the leader first.
@@ -56,4 +59,25 @@ func TestOmittedLeaderCannotUseAForgottenAcknowledgement(t *testing.T) {
 	require.Less(t, leader.member.commitIndex, proposed.index)
 	s.runPartition(demotionSteps, nodes[1:]...)
 	s.requireProgress(t, nodes...)
+}
+
+// Alternating removals and demotions would leave two voters of five members, so that two lost disks lose an entry.
+func TestQuorumExceedsTheToleratedLossesAfterRemovalsBesideSilentMembers(t *testing.T) {
+	var members []membership.Member
+	for id := range membership.ID(7) {
+		members = append(members, membership.Member{ID: id + 1, Name: fmt.Sprint("member-", id+1)})
+	}
+	view, err := membership.NewView(1, members)
+	require.NoError(t, err)
+	voters := newMemberSet(view.ListIDs()...)
+	health := groupHealth{leader: 1, caughtUp: newMemberSet(1, 2, 3, 4), silent: newMemberSet(5, 6, 7)}
+	for _, removed := range []string{"member-4", "member-3"} {
+		view, err = view.Apply(membership.Change{Remove: removed})
+		require.NoError(t, err)
+		for range members {
+			voters = planVoters(voters, view, health)
+		}
+		remainingCount := selectMembers(view, membership.StateActive).countMembers()
+		require.Greater(t, voters.getQuorumSize(), (remainingCount-1)/2, "the voters are %v", voters.listIDs())
+	}
 }

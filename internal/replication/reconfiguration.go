@@ -40,8 +40,10 @@ func planVoters(voters memberSet, view membership.View, health groupHealth) memb
 			return remaining
 		}
 	}
-	// Of an odd number of voters one can go, and a commit still needs as many copies.
-	if silent := voters & health.silent; silent != 0 && voters.countMembers()%2 == 1 {
+	// Of an odd number of voters one can go, and a commit still needs as many copies. With two demoted, those could be
+	// a minority of the members.
+	hasDemoted := selectMembers(view, membership.StateActive)&^voters != 0
+	if silent := voters & health.silent; silent != 0 && voters.countMembers()%2 == 1 && !hasDemoted {
 		if remaining := voters.removeMember(silent.listIDs()[0]); remaining.hasQuorum(health.caughtUp) {
 			return remaining
 		}
