@@ -52,4 +52,4 @@ A group that restarts as a whole now elects no leader while both set 0 and the b
 - A change does not wait for the record, because it must complete while the backup location is down. A fork needs the record and every node of the other role to have missed the growth.
 - A cluster that has grown under `d64f3d93` has the record once a node of set 0 is upgraded.
 - A node with no committed view adopts those of any marked history with its `cluster_id`. A wrong `backup_url` of that kind has not been tried.
-- Recovery does not ask a member that was demoted in the most complete log. By reading, removals while three of seven are demoted can leave two voters of five members, whose old disks would later pass. That has not been tried.
+- Recovery does not ask a member that was demoted in the most complete log. That is safe because [at most one is demoted](bugs/bug-k1871-several-demoted-members.md).

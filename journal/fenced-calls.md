@@ -45,7 +45,7 @@ A gateway retries too, so it adds the condition for a caller that sends none.
 - Such an `Erase` gets its marker from the sequencer, so an attempt at a node that is cut from it is fenced only from the end of the cut.
 - A leader of `d64f3d93` ignores the fields, and the snapshots have no version before format version 5.
 - A retry after more than 256 changes of snapshots or moves, or after its erasure was forgotten, applies the call again. That happens before the call returns.
-- A call that has failed with an unknown outcome can still take effect once. So a delayed `OpenStream` of a failed call can fence another client's producer (K234).
+- A call that has failed with an unknown outcome can still take effect once. A delayed `OpenStream` of a failed call then fences no later producer, [if it has `max_epoch`](bugs/bug-k1873-abandoned-open-fences-a-producer.md).
 
 ## Why an attempt without the fields cannot be fenced (K1303)
 

@@ -33,7 +33,7 @@ The duration is therefore no tuning value: it is the age that a report can have,
 - Defects are ranked. An impaired leader now yields to a member with a cut link; before, both counted as impaired and nothing moved.
 - A coordinator leader that no gateway reaches also yields while the outbox is down for all, unless all are impaired by that.
 - During an upgrade a member of 1f8b8a7 reports no links, so it looks fit. That can cause one needless transfer.
-- Two members never take turns (a property test). Three could, if each has one slow link, one delayed and one prompt, in rotation. I accepted that.
+- Two members never take turns (a property test). Three could, if each has one slow link, one delayed and one prompt, in rotation. I accepted that; it was [fixed later](bugs/bug-k1395-gateway-cut-from-the-leader.md).
 
 A silent shard stays a rule of the coordinators, because only their leader learns which shards it hears. It now only sets the preferred member, and the policy checks that one's fitness.
 

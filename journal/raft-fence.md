@@ -58,7 +58,7 @@ The cost is one more election timeout if a member fails between its pre-vote and
 ## Not done
 
 The same fence would let a member of five recover from any three *serving* peers with no operator (K489), at the price of an election. The counterexample to recovery from a majority
-is the unheard candidate, which the fence excludes. It is not enabled, because of the limit above.
+is the unheard candidate, which the fence excludes. It was [enabled later](bugs/bug-k1872-third-of-five-waits.md), from format version 4 on.
 
 `InitialState` still starts from the snapshot's commit index. The log has no configuration entries yet, so no member can campaign in an obsolete configuration, and no test could fail.
 Starting from the stored commit point would not be the fix either, because that trails the log. The change belongs with the first configuration entry, and the method's comment says so.

@@ -27,7 +27,7 @@ counts only after 2 s. That delayed the move after a second fault: with cuts bac
 2.0 s. A leader that has just lost a site therefore compares without that delay.
 
 Without sites, the same comparison applies to single gateways. A coordinator reported one link for all gateways together, and now one for each. The leader hands over to a member that hears
-more of them, 1.1 s after the cut. A gateway that is down is silent for every member, and moves nothing. The limit: if each coordinator is cut from another gateway, one of those gateways confirms nothing.
+more of them, 1.1 s after the cut. A gateway that is down is silent for every member, and moves nothing. The limit: if each coordinator is cut from another gateway, one of those gateways confirms nothing, until [followers relayed](bugs/bug-k1395-gateway-cut-from-the-leader.md).
 
 ## Where the leaders are
 

@@ -1,4 +1,4 @@
-# K1134: a new source counted as lagging after a failover (open)
+# K1134: a new source counted as lagging after a failover
 
 Seed 40756 of the simulation, with the `disk` engine on `b0494296`, violated P10: four probes got `SOURCE_LAGGING` for a stream that was 0.2 s old, and whose bound was 2 s. No answer was wrong, and the next probe, 71 ms later, succeeded.
 
@@ -14,3 +14,14 @@ A member dates a marker by an earlier read of the head of its own. The new leade
 It was found as the code was frozen, and is not fixed. The test is unchanged: `scripts/simulate -s 40756 '^TestRandomFaultsOnDisk$/^seed-1$'` fails at that commit.
 
 Seed 40928, with the `disk` engine on `27e0aa51`, had the same error in one probe, just after faults on two coordinators. Its log shows no election then, so it may have another cause. It is not traced either.
+
+## No leader can know that lag
+
+Those commits are no longer in the repository, so neither seed can be repeated. `TestNewSourceLagsUnderANewLeaderOnlyUntilItsNextMarker` runs the inferred cause on the state machines, and shows the symptom.
+
+A marker says that the source was read after a generation existed. To turn that into an age, some running process must have seen, on its own clock, that the generation did not exist yet.
+If every coordinator that has seen it is lost or paused, the new leader gets the same inputs from a producer that reported 0.2 s ago and from one that reported an hour ago and stopped. The second must fail reads, so the first does too.
+Only synchronized clocks would tell them apart, and the fault model has none.
+
+A stream that was healthy in the last publication is not affected, because the leader keeps that generation until a new marker arrives. A new stream has no such generation. Its reads have failed since its declaration, and they go on failing for one more marker, which capture sends within 0.6 s.
+Asking the third coordinator for its reads of the head would shorten that in some failovers. It was not built: a round between the members saves at most one interval of markers.

@@ -21,7 +21,7 @@ It began a second history, kept serving it after everything was back, and 4 of 1
 | Gateways must answer too | They forget the views at a restart, so their answer proves nothing. They are still asked once |
 | Believe any caller in rule 2 | One forgotten process of a previous cluster would stop a new one. A serving outbox node has a majority behind it |
 | Exit in rule 2 | A supervisor restarts the node, which serves until the next call |
-| Wait some seconds for calls before founding | Not built. It delays every new cluster, and a longer partition defeats it |
+| Wait some seconds for calls before founding | Not built then. It delays every new cluster, and a longer partition defeats it. A wait of 0.4 s [was added later](bug-k1840-second-cluster-remainders.md) |
 
 **What no system can know.** Let every node of the founder's file be empty, the location an empty directory, and the later members cut off. Each node then has exactly the inputs that it has at the first start of that file, where it must found a cluster.
 Only a step that the operator takes once would differ, and [that was rejected](../lost-cluster.md). The fault model now has this condition. A location below the mount point avoids it, because a missing directory is an error.

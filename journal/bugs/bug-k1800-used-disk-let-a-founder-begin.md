@@ -31,7 +31,7 @@ every read gets `HISTORY_MISMATCH` and `/healthz` fails. The second cluster has 
 | A gateway notes the moment at which its observed history is replaced | Failed after a restart of the gateway. Its observed history alternates between the coordinator's and the outbox's, and other nodes than the file's replace it too |
 | Believe stored views, or any node | Not built. One disk or process of a previous cluster would stop a new one |
 
-**Limit, by reading.** The gateway stores nothing, and a restarted outbox node reports no history until it has read a head. A gateway that restarts while no outbox node of its file reports the first history can answer stale reads again.
+**Limit, by reading.** The gateway stores nothing, and a restarted outbox node reports no history until it has read a head. A gateway that restarts while no outbox node of its file reports the first history can answer stale reads again. [The coordinators now refuse too](bug-k1840-second-cluster-remainders.md).
 
 **Cost.** Two atomic loads for each execution of a read, which were not timed.
 
