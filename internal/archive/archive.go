@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/singleflight"
 	"google.golang.org/protobuf/proto"
 
@@ -47,6 +48,7 @@ type Archive struct {
 	// idleTimeout is requestTimeout, except in tests.
 	idleTimeout time.Duration
 	loads       singleflight.Group
+	prefixes    *lru.Cache[backup.Segment, []byte]
 	// history is nil until it was opened.
 	history atomic.Pointer[backup.History]
 	// backups is the result of the latest ConfirmTrimGeneration, or nil.
@@ -70,7 +72,8 @@ type cachedSegment struct {
 
 // New returns the archive of an outbox set. It does no I/O.
 func New(lifetime context.Context, config *cluster.Config, set int, getHead HeadGetter) *Archive {
-	return &Archive{lifetime: lifetime, config: config, set: set, getHead: getHead, idleTimeout: requestTimeout}
+	prefixes, _ := lru.New[backup.Segment, []byte](cachedPrefixCount) // It fails only for a size below 1.
+	return &Archive{lifetime: lifetime, config: config, set: set, getHead: getHead, idleTimeout: requestTimeout, prefixes: prefixes}
 }
 
 // CallHistory calls request with the backup location, and cancels it once it makes no progress.
@@ -244,7 +247,7 @@ func (a *Archive) loadShards(ctx context.Context, historyID, generation uint64, 
 		return cachedSegment{}, fmt.Errorf("no segment holds generation %d", generation)
 	}
 	loaded, err := a.shareCall(ctx, fmt.Sprint(chain[0], shards),
-		func() (any, error) { return a.readIntoCache(historyID, chain[0], shards) })
+		func() (any, error) { return a.readIntoCache(historyID, chain, shards) })
 	if err != nil {
 		return cachedSegment{}, err
 	}
@@ -281,13 +284,27 @@ func (a *Archive) readSegment(historyID uint64, key backup.Segment) (segment *ou
 	return segment, err
 }
 
-func (a *Archive) readShards(historyID uint64, key backup.Segment, shards []int) (loaded cachedSegment, err error) {
+// readShards reads the first segment of chain.
+func (a *Archive) readShards(historyID uint64, chain backup.Segments, shards []int) (loaded cachedSegment, err error) {
+	key := chain[0]
 	if shards == nil {
 		loaded.ArchiveSegment, err = a.readSegment(historyID, key)
 		return loaded, err
 	}
+	prefix, err := a.loadPrefix(historyID, key)
+	if err != nil {
+		_, err = checkSegment(nil, err, a.set, historyID, key)
+		return loaded, err
+	}
+	if len(chain) > 1 {
+		a.prefetchPrefix(historyID, key, chain[1])
+	}
 	err = a.CallHistory(historyID, func(ctx context.Context, history *backup.History) error {
-		segment, isWhole, err := readShardSections(ctx, history.GetArchive(a.set), key, shards)
+		segment, isWhole, err := readShardSections(ctx, history.GetArchive(a.set), key, prefix, shards)
+		if errors.Is(err, ErrDamaged) {
+			// Another writer may have replaced the object since its prefix was read.
+			a.prefixes.Remove(key)
+		}
 		if !isWhole {
 			loaded.shards = shards
 		}
@@ -297,8 +314,8 @@ func (a *Archive) readShards(historyID uint64, key backup.Segment, shards []int)
 	return loaded, err
 }
 
-func (a *Archive) readIntoCache(historyID uint64, key backup.Segment, shards []int) (cachedSegment, error) {
-	loaded, err := a.readShards(historyID, key, shards)
+func (a *Archive) readIntoCache(historyID uint64, chain backup.Segments, shards []int) (cachedSegment, error) {
+	loaded, err := a.readShards(historyID, chain, shards)
 	if err != nil {
 		return cachedSegment{}, err
 	}

@@ -18,3 +18,10 @@ func (a *Archive) HasGenerationBefore(historyID, generation uint64) (hasGenerati
 	})
 	return hasGeneration, err
 }
+
+// RemoveAbandonedRestores is that of backup.History.
+func (a *Archive) RemoveAbandonedRestores(historyID uint64) error {
+	return a.CallHistory(historyID, func(ctx context.Context, history *backup.History) error {
+		return history.RemoveAbandonedRestores(ctx)
+	})
+}

@@ -205,13 +205,11 @@ func ReadSegment(ctx context.Context, repository *backup.SegmentRepository, set 
 var errNoSections = errors.New("the segment has no sections")
 
 // readShardSections returns a segment that has at least the lists of shards, which must be ascending. isWhole says that it has all.
+// prefix is the result of a read of its first prefixBytes.
 func readShardSections(
-	ctx context.Context, repository *backup.SegmentRepository, key backup.Segment, shards []int,
+	ctx context.Context, repository *backup.SegmentRepository, key backup.Segment, prefix []byte, shards []int,
 ) (segment *outboxpb.ArchiveSegment, isWhole bool, err error) {
-	prefix, err := repository.ReadSegmentRange(ctx, key, 0, prefixBytes)
 	switch {
-	case err != nil:
-		return nil, false, err
 	case len(prefix) != prefixBytes: // The object is shorter, or the server ignores ranges.
 		segment, err = DecodeSegment(prefix)
 		return segment, true, err
@@ -222,7 +220,11 @@ func readShardSections(
 		if end <= len(prefix) || end == start {
 			return newSliceReader(prefix)(start, end)
 		}
-		return repository.ReadSegmentRange(ctx, key, start, end-start)
+		data, err := repository.ReadSegmentRange(ctx, key, start, end-start)
+		if len(data) > end-start { // The server has ignored this range.
+			return newSliceReader(data)(start, end)
+		}
+		return data, err
 	}, shards)
 	return segment, false, err
 }

@@ -124,7 +124,7 @@ func TestSubscriberDownloadsOnlyItsShards(t *testing.T) {
 			requireShards(t, a, segment, shard)
 		}
 	}
-	require.LessOrEqual(t, downloadedBytes.Load(), int64(segmentBytes+testShardCount*prefixBytes))
+	require.LessOrEqual(t, downloadedBytes.Load(), int64(segmentBytes+prefixBytes))
 
 	ignoresRanges.Store(true)
 	requireShards(t, a, segment, 2, 3)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 )
 
@@ -33,11 +34,18 @@ type ClusterRecords struct {
 	HasStarted bool
 	// Manifest is the result of the restore that has created the cluster, or nil.
 	Manifest []byte
-	// ArchivedHistories are the histories of which outbox set 0 has archived a segment.
+	// ArchivedHistories are the histories of which outbox set 0 has archived a segment, without the abandoned ones.
 	ArchivedHistories []uint64
 	// MarkedHistories are the histories that have their marker.
 	MarkedHistories []uint64
 	isRestoreTarget bool
+	// recordedHistories have their marker, or the record of a restore.
+	recordedHistories []uint64
+}
+
+// isAbandoned reports whether the objects of historyID are late writes of a restore that a repetition has replaced.
+func (r *ClusterRecords) isAbandoned(historyID uint64) bool {
+	return r.isRestoreTarget && !slices.Contains(r.recordedHistories, historyID)
 }
 
 // IsRestoreIncomplete reports whether a restore into the cluster is running or was interrupted.
@@ -89,12 +97,16 @@ func parseRecords(clusterPrefix string, keys []string) *ClusterRecords {
 		if err == nil && path.Base(key) == genesisName {
 			records.MarkedHistories = append(records.MarkedHistories, historyID)
 		}
+		if err == nil && (path.Base(key) == genesisName || strings.HasPrefix(path.Base(key), restoringName)) {
+			records.recordedHistories = append(records.recordedHistories, historyID)
+		}
 		_, err = fmt.Sscanf(strings.TrimPrefix(key, clusterPrefix), "outbox-0/%16x/", &historyID)
 		isSegment := err == nil && strings.HasSuffix(key, segmentSuffix)
 		if isSegment && !slices.Contains(records.ArchivedHistories, historyID) {
 			records.ArchivedHistories = append(records.ArchivedHistories, historyID)
 		}
 	}
+	records.ArchivedHistories = slices.DeleteFunc(records.ArchivedHistories, records.isAbandoned)
 	return records
 }
 
@@ -148,4 +160,27 @@ func (h *History) FinishRestore(ctx context.Context, manifest []byte) error {
 		return permanentError{errors.New("another restore into the same cluster_id has replaced this one")}
 	}
 	return h.writeBytes(ctx, formatManifestKey(h.clusterID), manifest)
+}
+
+// RemoveAbandonedRestores removes the objects that interrupted restores have written after BeginRestore had removed theirs.
+func (h *History) RemoveAbandonedRestores(ctx context.Context) error {
+	keys, err := h.listKeys(ctx)
+	if err != nil {
+		return err
+	}
+	records := parseRecords(h.prefix, keys)
+	for _, key := range keys {
+		directories := strings.Split(path.Dir(strings.TrimPrefix(key, h.prefix)), "/")
+		if len(directories) != keyDepth-1 || len(directories[1]) != 16 {
+			continue
+		}
+		historyID, err := strconv.ParseUint(directories[1], 16, 64)
+		if err != nil || historyID == h.historyID || !records.isAbandoned(historyID) {
+			continue
+		}
+		if err := h.removeObject(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -162,4 +163,29 @@ func TestRemovalsCountAsProgress(t *testing.T) {
 			history.removeObject(WithTransferProgress(t.Context(), func() { hasProgressed.Store(true) }), "object"))
 		require.True(t, hasProgressed.Load())
 	})
+}
+
+// K1842
+func TestLateObjectsOfAnInterruptedRestoreAreIgnoredAndRemoved(t *testing.T) {
+	ctx, bucketURL := t.Context(), "file://"+t.TempDir()
+	lost := openMarkedHistory(t, bucketURL, 1)
+	interrupted, restored := lost.GetRestoreTarget("restored", 2), lost.GetRestoreTarget("restored", 3)
+	require.NoError(t, interrupted.BeginRestore(ctx))
+	require.NoError(t, restored.BeginRestore(ctx))
+	for _, history := range []*History{lost, interrupted, restored} {
+		require.NoError(t, history.GetArchive(0).WriteSegment(ctx, Segment{After: 1, Through: 2}, []byte("value")))
+		writeBackup(t, history.GetBackups(testShard), 2, 1)
+	}
+	require.NoError(t, restored.FinishRestore(ctx, []byte("manifest")))
+	records, err := ReadClusterRecords(ctx, bucketURL, "restored")
+	require.NoError(t, err)
+	require.Equal(t, []uint64{3}, records.ArchivedHistories)
+
+	keysBefore, err := restored.listKeys(ctx)
+	require.NoError(t, err)
+	require.NoError(t, restored.RemoveAbandonedRestores(ctx))
+	keys, err := restored.listKeys(ctx)
+	require.NoError(t, err)
+	require.Less(t, len(keys), len(keysBefore))
+	require.Equal(t, slices.DeleteFunc(keysBefore, func(key string) bool { return strings.Contains(key, "/0000000000000002/") }), keys)
 }

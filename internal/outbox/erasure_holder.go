@@ -117,6 +117,11 @@ func (h *erasureHolder) findBlocker(head *cutlog.Head, round uint64) string {
 	if hasOldSegment {
 		return "the archive is not trimmed yet, which follows the backups"
 	}
+	if head.RestoreGeneration != 0 {
+		if err := h.archive.RemoveAbandonedRestores(head.HistoryId); err != nil {
+			return fmt.Sprintf("it cannot remove what an interrupted restore may have left: %v", err)
+		}
+	}
 	return ""
 }
 

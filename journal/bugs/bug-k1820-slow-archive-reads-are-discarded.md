@@ -1,12 +1,16 @@
-# K1820: the outbox discarded slow reads of the archive (partly fixed)
+# K1820: the outbox discarded slow reads of the archive
 
-**Found by** a tester (a model). With 1.7 s for each request, 12 emptied hosts replayed the archive in 77 s instead of 20, with 874 requests for 9 segments.
+**Found by** two testers (models). With 1.7 s for each request, 12 emptied hosts replayed the archive in 77 s instead of 20, with 874 requests for 9 segments.
 
-**Cause.** [Reading only a subscriber's shards](../repair-speed.md) takes two requests, which outlasted the subscriber's wait of 3 s. The cache kept four results, now one for each host, so a host that returned found none.
+**Cause.** [Reading only a subscriber's shards](../repair-speed.md) takes two requests, which outlasted the subscriber's wait of 3 s. It then asked each other node in turn, and a cache of four results had lost its own when it returned.
 
-**Fix.** The cache is bounded by bytes, at the 128 MiB that four whole segments could take.
+| Change, each added to the one above | Seconds | Requests |
+|---|--:|--:|
+| The cache is bounded by bytes, at the 128 MiB that four whole segments could take | 61 | 696 |
+| Subscribers share a segment's prefix with its index, and the next prefix is read ahead | 28 | 220 |
 
-**Still open.** The replay takes 61 s, with 696 requests. **Wrong guess:** that the cache was the main cause. The count fits a host that times out once at each of the three nodes before it returns to the first.
-A fix needs responses that keep a subscription alive while its read advances, which the hosts' watchdog would take for lag. It was not built, because the two requests fit the wait up to 1.5 s each.
+Each is one run on a busy machine. **Wrong guess:** that the cache was the main cause. Keeping a subscription alive during its read was rejected, because the hosts' watchdog would take that for lag.
 
-**Test.** `TestSubscriberDownloadsOnlyItsShards` now reads each shard twice within the same bytes.
+**Cost.** 4 MiB of an outbox node's memory. A node's first segment still takes two requests.
+
+**Test.** `TestSubscriberDownloadsOnlyItsShards` now reads each shard twice, and allows one prefix in all.
