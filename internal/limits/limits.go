@@ -63,6 +63,7 @@ const (
 	MaxUploadedHTTPBytes    = 256 << 20        // the large request bodies that one node holds
 	HTTPWriteTimeout        = 10 * time.Second // for a client to take the next part of its response
 	MaxHeaderBytes          = 64 << 10
+	MaxAnonymousConnections = 4096     // of one port with TLS, on which no call has had a token or a certificate
 	MaxCallsPerConnection   = 8192     // further calls wait in the client
 	MaxInputLineBytes       = 64 << 20 // one line of a JSON Lines file
 	MaxPartitionCount       = 256

@@ -128,6 +128,9 @@ func (n *Node) admitCall(ctx context.Context, method string, headers metadata.MD
 	if err != nil {
 		return ctx, err
 	}
+	if caller, exists := peer.FromContext(ctx); exists && n.anonymousGRPC != nil && scope != security.ScopeNone {
+		n.anonymousGRPC.markAuthenticated(caller.Addr.String())
+	}
 	return admission.BindCall(ctx, func() { direct.GetConnection(ctx).Close() }), nil
 }
 

@@ -171,10 +171,14 @@ func (n *Node) newHTTPHandler() http.Handler {
 			n.WriteHTTPError(writer, request, err)
 			return
 		}
-		admission, err := n.Authorizer.Authorize(getRouteScope(request), request.TLS, request.Header.Get("Authorization"))
+		scope := getRouteScope(request)
+		admission, err := n.Authorizer.Authorize(scope, request.TLS, request.Header.Get("Authorization"))
 		if err != nil {
 			n.WriteHTTPError(writer, request, err)
 			return
+		}
+		if scope != security.ScopeNone {
+			n.anonymousHTTP.markAuthenticated(request.RemoteAddr)
 		}
 		connection := request.Context().Value(connectionKey{}).(net.Conn)
 		request = request.WithContext(admission.BindCall(request.Context(), func() { connection.Close() }))

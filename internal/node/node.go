@@ -119,6 +119,9 @@ type Node struct {
 	// supersedingMembers is set by supersedeHistory.
 	supersedingMembers atomic.Pointer[membership.Cluster]
 
+	// These are nil without TLS.
+	anonymousGRPC, anonymousHTTP *anonymousConnections
+
 	layoutRefusalLog rate.Sometimes
 }
 
@@ -222,6 +225,8 @@ func (n *Node) loadSecurity() (err error) {
 		return err
 	}
 	n.credentials.RegisterExpiry(n.Metrics)
+	n.anonymousGRPC = newAnonymousConnections()
+	n.anonymousHTTP = newAnonymousConnections()
 	var tokens []security.Token
 	if n.needsTokens() {
 		if tokens, err = security.LoadTokens(n.Config.Security.TokenFile); err != nil {

@@ -52,13 +52,13 @@ func (n *Node) Serve(ctx context.Context) error {
 	if n.needsTokens() {
 		group.Go(func() error { n.Authorizer.FollowFile(ctx, n.Config.Security.TokenFile, n.Logger); return nil })
 	}
-	group.Go(func() error { return n.GRPC.Serve(n.Faults.WrapListener(grpcListener)) })
+	group.Go(func() error { return n.GRPC.Serve(n.Faults.WrapListener(n.anonymousGRPC.wrapListener(grpcListener))) })
 	group.Go(func() error {
 		if n.credentials == nil {
 			return httpServer.Serve(httpListener)
 		}
 		httpServer.TLSConfig = n.credentials.NewServerConfig()
-		return httpServer.ServeTLS(httpListener, "", "")
+		return httpServer.ServeTLS(n.anonymousHTTP.wrapListener(httpListener), "", "")
 	})
 	<-ctx.Done()
 	n.shutDown(httpServer)
