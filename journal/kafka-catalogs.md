@@ -56,7 +56,7 @@ Each of these has the same catalog rows and records as the harmless history besi
 | Publication options are undone, and another one changes | That change alone, which overwrites `xmin` |
 | A schema is renamed and back, and the connector filters the other name | A repeated `GRANT` on the schema |
 | A label is added, used, renamed and added again | Two added labels |
-| A partition is dropped or detached before the first heartbeat | A table that never had it, except that the snapshot's notifications list it if the connector captures it under its own name |
+| A partition is dropped or detached before the first heartbeat, and the connector filters its name | A table that never had it. Without the filter, the snapshot's notifications count its rows, and capture stops |
 
 An event trigger would report all of them, but needs a superuser in the source. [The clock's case](bugs/bug-k1721-changes-that-the-heartbeat-did-not-show.md) (K1350) is unchanged.
 

@@ -217,12 +217,13 @@ func (d *differential) resetConnector() {
 	})
 }
 
-// alterAfterSnapshot changes values between a snapshot and the first heartbeat.
-func (d *differential) alterAfterSnapshot() {
+// alterAfterSnapshot runs statements between a snapshot and the first heartbeat.
+func (d *differential) alterAfterSnapshot(statements string) {
+	d.commit("INSERT INTO contracts VALUES (13, 1) ON CONFLICT DO NOTHING")
 	d.resetConnector()
 	d.startConnector("heartbeat.interval.ms=0", "heartbeat.action.query=")
 	d.servers.connector.waitForOutput(d.t, "Processing messages")
-	d.commit("ALTER TABLE tariffs ALTER price TYPE int USING price + 1")
+	d.commit(statements)
 	d.execute(d.other, "INSERT INTO unmapped DEFAULT VALUES")
 	d.servers.stopConnectorCleanly()
 	d.startConnector()
@@ -360,9 +361,14 @@ var differentialSteps = []differentialStep{
 	}},
 	newStatementStep("cluster", "", "CLUSTER lines USING lines_pkey"),
 	newStatementStep("rewrite", "was rewritten", "ALTER TABLE tariffs ALTER price TYPE int USING price + 1"),
-	newStatementStep("dropped partition", "lost a partition",
-		"DROP TABLE contracts_high; CREATE TABLE contracts_high PARTITION OF contracts FOR VALUES FROM (13) TO (100)"),
-	{"rewrite after a snapshot", "altered during the snapshot", (*differential).alterAfterSnapshot},
+	newStatementStep("dropped partition", "lost a partition", replacePartition),
+	{"rewrite after a snapshot", "altered during the snapshot", func(d *differential) {
+		d.alterAfterSnapshot("ALTER TABLE tariffs ALTER price TYPE int USING price + 1")
+	}},
+	{"dropped partition after a snapshot", "may have lost its partition", func(d *differential) { d.alterAfterSnapshot(replacePartition) }},
+	{"added and used enum value", "", func(d *differential) {
+		d.runTransactions("ALTER TYPE line_state ADD VALUE 'used $n'", "INSERT INTO lines (id, state) VALUES ($n, 'used $n')", "DELETE FROM lines WHERE id = $n")
+	}},
 	{"empty partition", "", (*differential).attachAndDetachPartition},
 	newStatementStep("grants and defaults", "", `GRANT ALL ON SCHEMA public TO postgres; GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC;
 		ALTER TABLE lines ALTER revision SET DEFAULT 0, ALTER padding SET DEFAULT ''`),
@@ -378,6 +384,8 @@ var differentialSteps = []differentialStep{
 	newStatementStep("unlogged table", "was rewritten", `ALTER TABLE tariffs SET UNLOGGED; UPDATE tariffs SET price = price + 1;
 		ALTER TABLE tariffs SET LOGGED`),
 }
+
+const replacePartition = "DROP TABLE contracts_high; CREATE TABLE contracts_high PARTITION OF contracts FOR VALUES FROM (13) TO (100)"
 
 const swapColumns = "ALTER TABLE lines RENAME revision TO x; ALTER TABLE lines RENAME phone TO revision; ALTER TABLE lines RENAME x TO phone;"
 

@@ -104,7 +104,7 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 		switch {
 		case err != nil:
 		case previous.last == nil:
-			err = table.checkUnchangedSinceSnapshot(catalog, sinceSnapshot, s.positions.ColumnsByTopic[t.name])
+			err = table.checkUnchangedSinceSnapshot(catalog, sinceSnapshot, s.positions.ColumnsByTopic[t.name], s.rowCountByName)
 		case previous.last.digest != catalog.digest:
 			err = comparison.compareTable(index)
 		}

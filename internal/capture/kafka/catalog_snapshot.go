@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 )
@@ -17,9 +18,11 @@ func (r xidRange) contains(xid uint64) bool {
 }
 
 // checkUnchangedSinceSnapshot fails if DDL in recent may have changed the table's items. snapshotColumns has the columns of
-// its rows if the mapping selects all.
-func (t *catalogTable) checkUnchangedSinceSnapshot(catalog *sourceCatalog, recent xidRange, snapshotColumns []string) error {
-	if err := t.findRecentDDL(catalog, recent, snapshotColumns); err != nil {
+// its rows if the mapping selects all, and rowCountByName each table that the snapshot has read.
+func (t *catalogTable) checkUnchangedSinceSnapshot(
+	catalog *sourceCatalog, recent xidRange, snapshotColumns []string, rowCountByName map[string]int,
+) error {
+	if err := cmp.Or(t.findRecentDDL(catalog, recent, snapshotColumns), t.findLostPartition(catalog, recent, rowCountByName)); err != nil {
 		return fmt.Errorf("was altered during the snapshot, and %w", err)
 	}
 	return nil
@@ -50,6 +53,28 @@ func (t *catalogTable) findRecentDDL(catalog *sourceCatalog, recent xidRange, sn
 		}
 	}
 	return t.findRecentColumnDDL(recent, snapshotColumns)
+}
+
+// findLostPartition needs a connector that also reads the partitions under their own names. Their counts alone prove
+// nothing, because a snapshot with an existing slot reads each table at its own time.
+func (t *catalogTable) findLostPartition(catalog *sourceCatalog, recent xidRange, rowCountByName map[string]int) error {
+	root := t.members[0]
+	missingCount := rowCountByName[root.name]
+	for _, member := range t.members {
+		if member.kind != partitionedKind && (member == root || !recent.contains(member.attachVersion)) {
+			missingCount -= rowCountByName[member.name]
+		}
+	}
+	isRead := func(r *relation) bool { _, exists := rowCountByName[r.name]; return exists }
+	if missingCount <= 0 || len(t.members) > 1 && !slices.ContainsFunc(t.members[1:], isRead) {
+		return nil
+	}
+	for name, rowCount := range rowCountByName {
+		if r := catalog.relationByName[name]; rowCount > 0 && r != root && (r == nil || recent.contains(r.classVersion)) {
+			return newDDLError("may have lost its partition %s", name)
+		}
+	}
+	return nil
 }
 
 // findRecentColumnDDL relies on this: a name that passes between columns updates both, and a new default the relation too.

@@ -81,6 +81,8 @@ type change struct {
 	changeCounts []int64
 	// unmappedTables has, in an END, the changed tables that the mapping lacks.
 	unmappedTables []string
+	// scan is that of a notification about a table that the snapshot has read, or nil.
+	scan *notification
 	// columns has those of the new row if the table's mapping selects all, and is nil otherwise.
 	columns []string
 	// newRow is the JSON object of the row after a change of a transaction, or nil.

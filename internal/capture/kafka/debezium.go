@@ -87,6 +87,9 @@ func (c *converter) convertBoundary(ctx context.Context, source *kgo.Record, con
 			converted.kind = resumeKind
 		default:
 			converted.kind = notificationKind
+			if parsed.tableName != "" {
+				converted.scan = &parsed
+			}
 		}
 		return nil
 	}

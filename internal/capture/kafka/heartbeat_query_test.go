@@ -343,6 +343,29 @@ func TestFirstHeartbeatShowsTheDDLSinceTheSnapshot(t *testing.T) {
 	}
 }
 
+// K1783
+func TestRowCountsOfTheSnapshotShowALostPartition(t *testing.T) {
+	const setup = withEmptyPartition + insertRow + "CREATE TABLE d2 PARTITION OF d FOR VALUES IN (2); CREATE TABLE other ()"
+	everyTable := map[string]int{"public.d": 3, "public.d1": 1, "public.d2": 2, "public.other": 5}
+	h := startHeartbeats(t)
+	for _, test := range []struct {
+		rowCountByName   map[string]int
+		change, expected string
+	}{
+		{everyTable, "DROP TABLE d1", "lost its partition public.d1"},
+		{everyTable, detachPartition, "lost its partition public.d1"},
+		{everyTable, "DROP TABLE d1; CREATE TABLE d1 PARTITION OF d DEFAULT", "lost its partition public.d1"},
+		{everyTable, "DROP TABLE other", ""},
+		{map[string]int{"public.d": 3, "public.other": 5}, "DROP TABLE other", ""},
+		{map[string]int{"public.d": 4, "public.d1": 1, "public.d2": 2}, "GRANT SELECT ON d TO connector", ""},
+	} {
+		f := h.reset(setup)
+		f.rowCountByName, f.positions.Catalog.SnapshotXID = test.rowCountByName, h.assignXID()
+		h.execute(test.change)
+		assertStop(t, test.expected, h.addHeartbeat(f), test.change)
+	}
+}
+
 // K1784. This test is expected to fail, and is skipped if it does. Each statement leaves the catalog and the records of a
 // harmless one.
 func TestUndoneDDLWithoutATraceStopsCapture(t *testing.T) {

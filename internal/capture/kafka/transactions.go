@@ -43,6 +43,8 @@ type transactionSequencer struct {
 	scan logScan
 	// snapshot is set until each row of a snapshot has been applied.
 	snapshot *snapshotProgress
+	// rowCountByName has each table that the snapshot has read, mapped or not. It is nil if the attempt began after the snapshot.
+	rowCountByName map[string]int
 	// consistentTime is set while the current unit has records of a snapshot. It ends at the first commit from then on.
 	consistentTime time.Time
 
@@ -81,6 +83,7 @@ func newTransactionSequencer(
 	if newest != nil && newest.offset >= log.consumed.offset {
 		s.positions = sourcePositions{SnapshotStartTime: newest.startTime, SnapshotEndTime: newest.endTime}
 		s.snapshot = &snapshotProgress{manifest: *newest, minPosition: saved.Applied, takenCounts: make([]int, len(tables))}
+		s.rowCountByName = map[string]int{}
 		s.consistentTime = time.UnixMilli(newest.endTime).Add(snapshotMargin)
 		s.scan.endOffset = newest.offset + 1
 	}
@@ -177,6 +180,8 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 			s.isInterrupted = len(s.positions.Unended) > 0
 			s.renumberedIDs = nil
 			s.isResuming = true
+		case head.scan != nil && s.snapshot != nil:
+			s.rowCountByName[head.scan.tableName] = head.scan.rowCount
 		case head.kind != beginKind:
 		case slices.Contains(s.positions.Unended, head.transactionID):
 			s.isResuming = false
