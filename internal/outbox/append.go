@@ -47,6 +47,14 @@ func newAppendService(env *environment, groups *groups, admission *admission) *a
 
 // Append implements AppendService.
 func (s *appendService) Append(ctx context.Context, request *genpinv1.AppendRequest) (*genpinv1.AppendResponse, error) {
+	if err := s.prepareErasureEvents(ctx, request); err != nil {
+		return nil, err
+	}
+	return s.appendPrepared(ctx, request)
+}
+
+// appendPrepared is Append without the scans for erasures.
+func (s *appendService) appendPrepared(ctx context.Context, request *genpinv1.AppendRequest) (*genpinv1.AppendResponse, error) {
 	release, err := s.admission.admitAppend(request)
 	if err != nil {
 		return nil, err

@@ -63,7 +63,7 @@ func (s *appendService) Erase(ctx context.Context, request *genpinv1.EraseReques
 		if err := s.prepareErasure(ctx, request, converted); err != nil {
 			return nil, err
 		}
-		return s.Append(ctx, converted)
+		return s.appendPrepared(ctx, converted)
 	}
 	call := &erasureCall{partition.ComputeErasureDigest(request.EntityIds), cmp.Or(request.SourceMarker, head.Generation)}
 	target := s.groups.partitionRoutes[binary.BigEndian.Uint64(call.digest)%uint64(s.node.Config.Outbox.PartitionCount)]
@@ -116,14 +116,59 @@ func (s *appendService) checkErasure(ctx context.Context, converted *genpinv1.Ap
 	return s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.CheckErasure(rules, converted) })
 }
 
-// prepareErasure returns once no graph host in sync is still searching for the entities' rows. It ignores a host that it
-// cannot find or reach: that one searches when it applies the erasure, and falls behind meanwhile. No host works for a call
-// that is refused.
+// prepareErasure calls waitForScans, unless the call is refused.
 func (s *appendService) prepareErasure(ctx context.Context, call *genpinv1.EraseRequest, converted *genpinv1.AppendRequest) error {
 	if err := s.checkErasure(ctx, converted); err != nil {
 		return err
 	}
-	request := &genpinv1.PrepareErasureRequest{EntityIds: call.EntityIds}
+	return s.waitForScans(ctx, call.EntityIds)
+}
+
+// prepareErasureEvents is prepareErasure for the erase_entity events of a one-off append. The append does not need the
+// scans, so they get half of the time until its deadline. A stream's requests do not wait: each would delay all later ones.
+func (s *appendService) prepareErasureEvents(ctx context.Context, request *genpinv1.AppendRequest) error {
+	if request.Stream != "" {
+		return nil
+	}
+	var entityIDs []string
+	for _, transaction := range request.Transactions {
+		for _, event := range transaction.GetEvents() {
+			if erased := event.GetEraseEntity(); erased != nil {
+				entityIDs = append(entityIDs, erased.Id)
+			}
+		}
+	}
+	if len(entityIDs) == 0 {
+		return nil
+	}
+	if err := ingest.CheckAppend(request); err != nil {
+		return err
+	}
+	release, err := s.admission.admitRequest(&s.admission.queuedErasureBytes, request.SizeVT(), ingest.CountEvents(request))
+	if err != nil {
+		return err
+	}
+	defer release()
+	encoder := ingest.AcquireEncoder(s.layout, s.admission.budget)
+	err = s.admission.CheckSchema(ctx, func(rules ingest.Rules) *apierror.Error { return encoder.EncodeAppend(rules, request, 0) })
+	encoder.Release()
+	if err != nil {
+		return err
+	}
+	scanContext := ctx
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		var cancel context.CancelFunc
+		scanContext, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+		defer cancel()
+	}
+	_ = s.waitForScans(scanContext, entityIDs) // Its only error is that of scanContext.
+	return grpcstatus.FromContextError(ctx.Err()).Err()
+}
+
+// waitForScans returns once no graph host in sync is still searching for the entities' rows. It ignores a host that it
+// cannot find or reach: that one searches when it applies the erasure, and falls behind meanwhile.
+func (s *appendService) waitForScans(ctx context.Context, entityIDs []string) error {
+	request := &genpinv1.PrepareErasureRequest{EntityIds: entityIDs}
 	hosts := map[string]*genpinv1.ReplicaStatus{}
 	for _, replica := range clusterstatus.FetchLeader(ctx, s.node).GetReplicas() {
 		identity := replica.Report.GetIdentity()
