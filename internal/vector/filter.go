@@ -155,8 +155,7 @@ func (e *filterEvaluator) countLookup() {
 func (e *filterEvaluator) addColumnMatches(name predicate.Column, comparison *predicate.Expression) {
 	if column := e.source.sortedColumns[name]; column != nil {
 		column.addMatches(comparison, e)
-	} else {
-		tail := e.source.tailColumns[name]
+	} else if tail := e.source.tailColumns[name]; tail != nil {
 		tail.addMatches(comparison, e)
 	}
 	e.source.addOverflowMatches(name, comparison, e)

@@ -127,7 +127,7 @@ type attributes struct {
 	// and sortedOverflow instead. That is nil if it would be empty.
 	postingsMutex  sync.RWMutex
 	postings       map[string]*posting
-	tailColumns    map[predicate.Column]tailColumn
+	tailColumns    map[predicate.Column]*tailColumn
 	tailOverflow   unsortedOverflow
 	sortedColumns  map[predicate.Column]*sortedColumn
 	sortedOverflow *sortedColumn

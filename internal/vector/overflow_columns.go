@@ -8,7 +8,7 @@ import (
 	"github.com/bilmora/genpin/internal/predicate"
 )
 
-// A column of its own takes about 900 bytes in a tail and 400 in a sorted segment, however few entries it has. So a segment
+// A column of its own takes about 400 bytes, however few entries it has. So a segment
 // has at most maxOwnColumnCount, which hold every type of the 1,024 properties of a document. The entries of all others
 // share one overflow column, in which each key begins with its columnDigest. A column can have entries in both places.
 const maxOwnColumnCount = 4096

@@ -18,35 +18,6 @@ const (
 	checkpointCount = 32
 )
 
-// tailColumn is one property column of a tail segment. The zero value is empty.
-type tailColumn struct {
-	// rowsByKey may repeat a row.
-	rowsByKey map[string][]uint32
-	// extremes has one element for each row, so that a range costs the same however long the rows' lists are.
-	extremes []keyExtremes
-}
-
-// keyExtremes has the lowest and the highest key of a row. A range is open at one end, so it has one of these if it has any key.
-type keyExtremes struct {
-	row     uint32
-	lowest  string
-	highest string
-}
-
-// addKey takes the keys of one row consecutively.
-func (c *tailColumn) addKey(row uint32, key string) {
-	if c.rowsByKey == nil {
-		c.rowsByKey = map[string][]uint32{}
-	}
-	c.rowsByKey[key] = append(c.rowsByKey[key], row)
-	if len(c.extremes) == 0 || c.extremes[len(c.extremes)-1].row != row {
-		c.extremes = append(c.extremes, keyExtremes{row: row, lowest: key, highest: key})
-	}
-	last := &c.extremes[len(c.extremes)-1]
-	last.lowest = min(last.lowest, key)
-	last.highest = max(last.highest, key)
-}
-
 // sortedColumn has the keys of one property column of a sorted segment, in ascending order. An entry is one row of one
 // key. Only the bitmaps hold pointers, so a million distinct times cost the garbage collector nothing.
 type sortedColumn struct {
@@ -67,38 +38,17 @@ type sortedColumn struct {
 // addProperties adds the keys of an encoded google.protobuf.Struct to a tail. It needs s.postingsMutex.
 func (s *attributes) addProperties(row uint32, properties []byte) {
 	predicate.VisitKeys(properties, func(name predicate.Column, key []byte) {
-		column, exists := s.tailColumns[name]
-		if !exists && len(s.tailColumns) == maxOwnColumnCount {
-			s.tailOverflow.addKey(computeColumnDigest(name), row, key)
-			return
+		column := s.tailColumns[name]
+		if column == nil {
+			if len(s.tailColumns) == maxOwnColumnCount {
+				s.tailOverflow.addKey(computeColumnDigest(name), row, key)
+				return
+			}
+			column = &tailColumn{}
+			s.tailColumns[name] = column
 		}
-		column.addKey(row, string(key))
-		s.tailColumns[name] = column
+		column.addKey(row, key)
 	})
-}
-
-// addMatches adds the rows that satisfy a comparison to the open clause of matches.
-func (c *tailColumn) addMatches(comparison *predicate.Expression, matches *filterEvaluator) {
-	switch {
-	case comparison.Kind != predicate.InSet:
-		for _, keys := range c.extremes {
-			if comparison.IsSatisfiedBy(keys.lowest) || comparison.IsSatisfiedBy(keys.highest) {
-				matches.getListedRows().add(keys.row)
-			}
-		}
-	case len(comparison.Keys) <= len(c.rowsByKey):
-		for _, key := range comparison.Keys {
-			matches.countLookup()
-			matches.addRows(c.rowsByKey[key])
-		}
-	default:
-		for key, rows := range c.rowsByKey {
-			matches.countLookup()
-			if comparison.IsSatisfiedBy(key) {
-				matches.addRows(rows)
-			}
-		}
-	}
 }
 
 func (c *sortedColumn) countKeys() int { return len(c.keyStarts) - 1 }
@@ -208,15 +158,6 @@ func (c *sortedColumn) endKey(key []byte) {
 type columnSource struct {
 	*sortedColumn
 	successors []uint32
-}
-
-func (c *tailColumn) sortKeys() *sortedColumn {
-	sorted := newSortedColumn()
-	for _, key := range slices.Sorted(maps.Keys(c.rowsByKey)) {
-		sorted.addEntries(c.rowsByKey[key], nil)
-		sorted.endKey([]byte(key))
-	}
-	return sorted
 }
 
 // mergeColumnPair returns the surviving entries of both sources.

@@ -14,10 +14,11 @@ func TestRangeOnATailDoesNotVisitTheKeysOfLists(t *testing.T) {
 	var column tailColumn
 	for row := range uint32(rowCount) {
 		for index := range 100 {
-			column.addKey(row, fmt.Sprintf("%d%02d", row, (index+50)%100))
+			column.addKey(row, fmt.Appendf(nil, "%d%02d", row, (index+50)%100))
 		}
 	}
-	column.rowsByKey = nil
+	column.entries = nil
+	column.slots = nil
 	for expected, comparison := range map[uint64]*predicate.Expression{
 		0b001: {Kind: predicate.Below, Bound: "100"},
 		0b011: {Kind: predicate.Below, Bound: "101"},

@@ -74,7 +74,7 @@ func newTailSegment(stride int, baseGeneration uint64) *segment {
 	}
 	s.rowCapacity = tailCapacity
 	s.postings = map[string]*posting{}
-	s.tailColumns = map[predicate.Column]tailColumn{}
+	s.tailColumns = map[predicate.Column]*tailColumn{}
 	s.minCreated.Store(notDeleted)
 	return s
 }
