@@ -43,6 +43,10 @@ The statistics counters were no option, since they are flushed later and can be 
 
 **The first catalog** after a snapshot has no predecessor. The snapshot's records have its transaction id, and a catalog row with a later `xmin` is DDL since. This interval matters most:
 a snapshot holds its tables' locks, so waiting DDL runs exactly between its end and the first heartbeat. Without the earlier values, an added enum value looks like a renamed one, and stops capture.
+A schema's new `xmin` stops it too, because two swapped schemas show nothing else (K1920).
+
+That id alone missed a transaction that was already running (K1921). If the slot was created with the snapshot, its `catalog_xmin` is below all those, at the price of a stop for DDL that committed while the slot's creation waited.
+An older slot's would cover migrations long before the snapshot, so there only the transactions count that the connector sends. One with nothing but DDL is then missed.
 After a wraparound of the ids, an old row's `xmin` can fall into the interval and stop capture too.
 
 ## What leaves no trace

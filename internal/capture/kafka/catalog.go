@@ -1,7 +1,6 @@
 package kafka
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,8 +23,8 @@ type catalogState struct {
 	// ReadTime is that of the last catalog's record.
 	ReadTime int64     `json:"read_time,omitzero"`
 	Slot     slotState `json:"slot,omitzero"`
-	// SnapshotXID is the id of the snapshot's transaction until the first catalog after it, or 0.
-	SnapshotXID uint32 `json:"snapshot_xid,omitzero"`
+	// Snapshot is zero if the snapshot had no row, and once no transaction can overlap it any more.
+	Snapshot snapshotPoint `json:"snapshot,omitzero"`
 	// FormerNamesByTopic has the names that the mapping has used, and that their columns no longer have.
 	FormerNamesByTopic map[string][]columnName `json:"former_names,omitempty"`
 	// ChecksByTopic has what the last catalog requires of the transactions that it verifies, and what the one before does.
@@ -85,6 +84,8 @@ func (s *transactionSequencer) isVerified(end *change) bool {
 	return len(end.unmappedTables) == 0 && !slices.ContainsFunc(s.messages.partitions, (*partition).isHeadUnknown)
 }
 
+var errAlteredPublication = newDDLError("the publication was altered, and may have had other options for a time, so changes may be lost")
+
 func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 	previous, catalog := s.positions.Catalog, heartbeat.catalog
 	next := catalogState{
@@ -95,17 +96,14 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 	if err := next.Slot.addPosition(catalog.slotPosition, s.positions.Applied); err != nil {
 		return err
 	}
-	sinceSnapshot := xidRange{after: previous.SnapshotXID, before: heartbeat.xid}
+	if heartbeat.xid-previous.Snapshot.XID < maxSnapshotAge || int32(heartbeat.xid-previous.Snapshot.XID) < 0 {
+		next.Snapshot = previous.Snapshot
+	}
 	checksByTopic := map[string]recordChecks{}
 	for index, t := range s.tables {
-		table := &catalog.tables[index]
 		comparison := tableComparison{before: previous.last, after: catalog, formerNames: previous.FormerNamesByTopic[t.name]}
-		err := table.checkDefinition(catalog)
-		switch {
-		case err != nil:
-		case previous.last == nil:
-			err = table.checkUnchangedSinceSnapshot(catalog, sinceSnapshot, s.positions.ColumnsByTopic[t.name], s.rowCountByName)
-		case previous.last.digest != catalog.digest:
+		err := catalog.tables[index].checkDefinition(catalog)
+		if err == nil && previous.last != nil && previous.last.digest != catalog.digest {
 			err = comparison.compareTable(index)
 		}
 		if err != nil {
@@ -118,8 +116,13 @@ func (s *transactionSequencer) addCatalog(heartbeat *change) error {
 			next.FormerNamesByTopic[t.name] = comparison.formerNames
 		}
 	}
-	if previous.last != nil && catalog.publication.isRewriteOf(previous.last.publication) || sinceSnapshot.contains(catalog.publication.xmin) {
-		return errors.New("the publication was altered, and may have had other options for a time, so changes may be lost; finish that change")
+	if previous.last != nil && catalog.publication.isRewriteOf(previous.last.publication) {
+		return errAlteredPublication
+	}
+	if previous.last == nil {
+		if err := s.checkFirstCatalog(heartbeat); err != nil {
+			return err
+		}
 	}
 	if next.ChecksByTopic[1] = previous.ChecksByTopic[0]; len(checksByTopic) > 0 {
 		next.ChecksByTopic[0] = checksByTopic

@@ -25,6 +25,8 @@ type sourceCatalog struct {
 	publishesViaRoot bool
 	// slotPosition is the confirmed_flush_lsn of the connector's slot, or 0.
 	slotPosition uint64
+	// slotXmin is its catalog_xmin, or 0.
+	slotXmin     uint32
 	publication  rowVersion
 	labelsByEnum map[uint64][]enumLabel
 	// hasDetails is false for an earlier form of the query, which does not read the publication's entries.
@@ -158,6 +160,7 @@ func (c *converter) convertMessage(ctx context.Context, source *kgo.Record, conv
 type catalogMessage struct {
 	PublishesViaRoot   bool                   `json:"via_root"`
 	SlotPosition       uint64                 `json:"slot"`
+	SlotXmin           uint32                 `json:"slot_xmin"`
 	Tables             []string               `json:"tables"`
 	Details            []string               `json:"details"`
 	Versions           []string               `json:"versions"`
@@ -193,6 +196,7 @@ func (c *converter) parseWholeCatalog(content []byte) *sourceCatalog {
 	}
 	catalog := &sourceCatalog{
 		publishesViaRoot: message.PublishesViaRoot, slotPosition: message.SlotPosition, labelsByEnum: message.LabelsByEnum,
+		slotXmin:     message.SlotXmin,
 		publication:  rowVersion{xmin: message.PublicationVersion, digest: xxhash.Sum64String(message.Publication)},
 		hasDetails:   len(message.Details) > 0,
 		relationByID: map[uint64]*relation{}, relationByName: map[string]*relation{},

@@ -17,24 +17,71 @@ func (r xidRange) contains(xid uint64) bool {
 	return r.after != 0 && r.before != 0 && xid != 0 && int32(uint32(xid)-r.after) > 0 && int32(r.before-uint32(xid)) > 0
 }
 
-// checkUnchangedSinceSnapshot fails if DDL in recent may have changed the table's items. snapshotColumns has the columns of
-// its rows if the mapping selects all, and rowCountByName each table that the snapshot has read.
-func (t *catalogTable) checkUnchangedSinceSnapshot(
-	catalog *sourceCatalog, recent xidRange, snapshotColumns []string, rowCountByName map[string]int,
-) error {
-	if err := cmp.Or(t.findRecentDDL(catalog, recent, snapshotColumns), t.findLostPartition(catalog, recent, rowCountByName)); err != nil {
-		return fmt.Errorf("was altered during the snapshot, and %w", err)
+// snapshotPoint has the transaction id and the log position of a snapshot's records.
+type snapshotPoint struct {
+	XID      uint32 `json:"xid"`
+	Position uint64 `json:"position"`
+}
+
+// maxSnapshotAge is the number of transaction ids after which a snapshotPoint is dropped, long before they wrap around.
+const maxSnapshotAge = 1 << 30
+
+// checkFirstCatalog fails if DDL that the snapshot has not seen may have changed items.
+func (s *transactionSequencer) checkFirstCatalog(heartbeat *change) error {
+	snapshot, catalog := s.positions.Catalog.Snapshot, heartbeat.catalog
+	later := xidRange{after: snapshot.XID, before: heartbeat.xid}
+	unseen := later
+	// A transaction with a lower id can have been running. A slot that was created with the snapshot, and has not advanced,
+	// bounds those ids. The connector creates its publication just before, possibly within that bound.
+	if catalog.slotPosition == snapshot.Position && catalog.slotXmin != 0 && int32(snapshot.XID-catalog.slotXmin) > 0 {
+		unseen.after = catalog.slotXmin - 1
+	}
+	return s.checkUnseenDDL(catalog, unseen, later)
+}
+
+// checkOverlappingEnd is checkFirstCatalog for a transaction that was running during the snapshot, whatever the slot's age.
+func (s *transactionSequencer) checkOverlappingEnd(end *change) error {
+	state := &s.positions.Catalog
+	if state.Snapshot.XID == 0 || state.last == nil {
+		return nil
+	}
+	xid := uint32(parseCount([]byte(end.transactionID)))
+	if int32(state.Snapshot.XID-xid) <= 0 {
+		return nil
+	}
+	own := xidRange{after: xid - 1, before: xid + 1}
+	if err := s.checkUnseenDDL(state.last, own, own); err != nil {
+		return fmt.Errorf("%w%s", err, snapshotRemedy)
 	}
 	return nil
 }
 
+// checkUnseenDDL looks for the DDL of the transactions in unseen. Of the publication's, only that in unseenInPublication counts.
+func (s *transactionSequencer) checkUnseenDDL(catalog *sourceCatalog, unseen, unseenInPublication xidRange) error {
+	if unseenInPublication.contains(catalog.publication.xmin) {
+		return errAlteredPublication
+	}
+	for index, t := range s.tables {
+		table := &catalog.tables[index]
+		err := cmp.Or(table.findRecentDDL(catalog, unseen, s.positions.ColumnsByTopic[t.name]), table.findLostPartition(catalog, unseen, s.rowCountByName))
+		if root := table.members[0]; err == nil && unseenInPublication.contains(root.entryVersion) && len(root.publicationEntries) == 1 {
+			err = newDDLError("has joined the publication")
+		}
+		if err != nil {
+			return fmt.Errorf("the table of topic %s was altered during the snapshot, and %w", t.name, err)
+		}
+	}
+	return nil
+}
+
+// findRecentDDL takes the columns of the snapshot's rows if the mapping selects all.
 func (t *catalogTable) findRecentDDL(catalog *sourceCatalog, recent xidRange, snapshotColumns []string) error {
 	root := t.members[0]
 	switch {
 	case recent.contains(root.rowType.xmin):
 		return newDDLError("was replaced, or has got another name, schema or owner")
-	case recent.contains(root.entryVersion) && len(root.publicationEntries) == 1:
-		return newDDLError("has joined the publication")
+	case recent.contains(root.schemaVersion):
+		return newDDLError("may have been replaced together with its schema")
 	case slices.ContainsFunc(t.listLabels(catalog), func(label enumLabel) bool { return recent.contains(label.Version) }):
 		return newDDLError("has a mapped enum with a value that was added or renamed")
 	}

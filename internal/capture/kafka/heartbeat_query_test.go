@@ -306,7 +306,7 @@ func TestRecordsShowWhatTheCatalogsLeaveOpen(t *testing.T) {
 	}
 }
 
-// K1783
+// K1783, K1920
 func TestFirstHeartbeatShowsTheDDLSinceTheSnapshot(t *testing.T) {
 	const (
 		plain  = createTable + "INSERT INTO d VALUES (1);" + publishOne
@@ -330,6 +330,7 @@ func TestFirstHeartbeatShowsTheDDLSinceTheSnapshot(t *testing.T) {
 		{heartbeatCase{createTable + "CREATE PUBLICATION dbz_publication", "ALTER PUBLICATION dbz_publication ADD TABLE d", "has joined"}, false},
 		{heartbeatCase{plain, "ALTER PUBLICATION dbz_publication SET (publish = 'insert, update, delete, truncate')", "publication was altered"}, false},
 		{heartbeatCase{withOtherTable + insertRow, attachPartition, "may have rows"}, false},
+		{heartbeatCase{plain, "ALTER SCHEMA public RENAME TO s; ALTER SCHEMA s RENAME TO public", "with its schema"}, false},
 		{heartbeatCase{filled, "TRUNCATE d1", "truncated"}, false},
 	} {
 		f := h.reset(test.setup)
@@ -337,10 +338,33 @@ func TestFirstHeartbeatShowsTheDDLSinceTheSnapshot(t *testing.T) {
 			f = newCatalogFixture(t)
 			f.positions.ColumnsByTopic = map[string][]string{"d": {"id", "state", "color"}}
 		}
-		f.positions.Catalog.SnapshotXID = h.assignXID()
+		f.positions.Catalog.Snapshot.XID = h.assignXID()
 		h.execute(test.change)
 		assertStop(t, test.expected, h.addHeartbeat(f), test.change)
 	}
+}
+
+// K1921
+func TestDDLOfATransactionThatOverlapsTheSnapshotStopsCapture(t *testing.T) {
+	h := startHeartbeats(t)
+	f := h.reset(createTable)
+	slotXmin := h.assignXID()
+	h.execute(publishOne)
+	h.execute("BEGIN; ALTER TYPE state RENAME VALUE 'a' TO 'c'")
+	renameXID := h.assignXID()
+	h.execute("COMMIT")
+	snapshot := snapshotPoint{XID: h.assignXID(), Position: 50}
+	addFirstCatalog := func(slotPosition uint64, slotXmin uint32) error {
+		catalog := h.readCatalog(f)
+		catalog.slotPosition, catalog.slotXmin = slotPosition, slotXmin
+		f.positions.Catalog = catalogState{Snapshot: snapshot}
+		return f.addCatalog(&change{catalog: catalog, logPosition: 1, xid: h.assignXID()})
+	}
+	require.ErrorContains(t, addFirstCatalog(snapshot.Position, slotXmin), "added or renamed")
+	require.NoError(t, addFirstCatalog(snapshot.Position, renameXID+1))
+	require.NoError(t, addFirstCatalog(snapshot.Position-1, slotXmin), "an older slot bounds nothing")
+	require.NoError(t, f.checkOverlappingEnd(&change{transactionID: fmt.Sprint(slotXmin)}))
+	require.ErrorContains(t, f.checkOverlappingEnd(&change{transactionID: fmt.Sprint(renameXID)}), "added or renamed")
 }
 
 // K1783
@@ -360,7 +384,7 @@ func TestRowCountsOfTheSnapshotShowALostPartition(t *testing.T) {
 		{map[string]int{"public.d": 4, "public.d1": 1, "public.d2": 2}, "GRANT SELECT ON d TO connector", ""},
 	} {
 		f := h.reset(setup)
-		f.rowCountByName, f.positions.Catalog.SnapshotXID = test.rowCountByName, h.assignXID()
+		f.rowCountByName, f.positions.Catalog.Snapshot.XID = test.rowCountByName, h.assignXID()
 		h.execute(test.change)
 		assertStop(t, test.expected, h.addHeartbeat(f), test.change)
 	}

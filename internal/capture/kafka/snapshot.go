@@ -66,7 +66,7 @@ func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition, 
 			"clocks of the Connect workers%s", p.describeHead(), snapshotRemedy)}, false
 	case progress.addRecord(head.valueDigest):
 		progress.position = head.logPosition
-		s.positions.Catalog.SnapshotXID = head.xid
+		s.positions.Catalog.Snapshot = snapshotPoint{XID: head.xid, Position: head.logPosition}
 		progress.takenCounts[tableIndex]++
 		// The connector's clock gives only the duration of the reads, so its offset from the database's does not matter.
 		readDuration := time.Duration(progress.endTime-progress.startTime) * time.Millisecond

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -149,7 +150,7 @@ func (s *transactionSequencer) advance() step {
 	if !s.isVerified(end) {
 		return step{kind: waitStep}
 	}
-	if err := s.checkEnd(end); err != nil {
+	if err := cmp.Or(s.checkEnd(end), s.checkOverlappingEnd(end)); err != nil {
 		return step{kind: stopStep, err: err}
 	}
 	s.releaseSnapshot()
