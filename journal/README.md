@@ -12,6 +12,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Outbox log storage: Pebble against segment files](outbox-log-storage.md)
 - [One log for an outbox node, or one partition](outbox-shared-log.md)
 - [Publication and retention in the coordinator](publication-and-retention.md)
+- [The cost of an append](cost-of-appends.md)
 - [Staged transactions](staged-transactions.md)
 - [Visibility: from an append to its publication](visibility.md)
 - [Failing the reads that use a lagging source](source-lag.md)
@@ -39,6 +40,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Membership as a value](membership.md)
 - [Changing members online](raft-membership.md)
 - [Confirming the members before a cold start](confirmed-views.md)
+- [What no recovery can know](limits-of-recovery.md)
 - [A leader that cannot do its job](leadership-handover.md)
 - [One leadership policy, and timeouts from the round trip](leadership-policy.md)
 - [Replay after a failed fsync](failed-fsync.md)
@@ -126,6 +128,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Resuming a copy, and leaving out what is stored](resumed-copies.md)
 - [Capture from Kafka and Debezium](kafka-capture.md)
 - [What Kafka's records prove](kafka-proofs.md)
+- [Debezium's catalogs](kafka-catalogs.md)
 - [Replacing a feature group, and loading files](replacing-a-group.md)
 - [Invalid items, and documents without a vector (K473)](invalid-items.md)
 - [One conversion of values](value-conversion.md)

@@ -38,4 +38,5 @@ These changes are not in the patch. Another model compared them with the origina
 | `resumed_load_overwrites_live_write` (K1352) | Its setup declares the group `billing` before the load | The same assertion |
 | `previous_release_restores_increment_as_full_backup` (K1308) | Its setup waits for format version 5 | The same assertion |
 | `delayed_open_fences_own_capture` | It deletes each round's stream. Its next round is a new capture of the same table, which K1328's fix refuses while the former one's stream exists | The same assertion. Not checked by another model |
+| `postgres_engine_statement_timeout` | It starts `graph-1` and kills it, instead of never starting it. A new cluster now waits for every host of its file | The same assertion |
 | `replace_keeps_removed_document` (K1358) | None | It passes. It is the same bug as [K1151](bugs/bug-k1150-loads-and-replacements.md) |
