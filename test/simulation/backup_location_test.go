@@ -17,6 +17,7 @@ import (
 	"github.com/bilmora/genpin/internal/outbox/restore"
 	"github.com/bilmora/genpin/internal/outboxpb"
 	"github.com/bilmora/genpin/test/simulation"
+	"github.com/bilmora/genpin/test/simulation/simbucket"
 	"github.com/bilmora/genpin/test/simulation/simdisk"
 )
 
@@ -46,10 +47,14 @@ func waitForRestorableHead(c *simulation.Cluster) (manifest *outboxpb.RestoreMan
 }
 
 // loseBucket empties the bucket, also of the uploads that have already passed their check of the marker.
-func loseBucket(c *simulation.Cluster) {
+// It returns the removed objects.
+func loseBucket(c *simulation.Cluster) simbucket.Objects {
+	objects := c.Platform.Bucket.GetObjects()
 	c.Platform.Bucket.SetObjects(nil)
 	time.Sleep(time.Second)
+	maps.Copy(objects, c.Platform.Bucket.GetObjects())
 	c.Platform.Bucket.SetObjects(nil)
+	return objects
 }
 
 func TestLostLocationStaysEmptyUntilItIsMarked(t *testing.T) {

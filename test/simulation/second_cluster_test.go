@@ -35,8 +35,7 @@ func TestEmptyMachineFoundsNoClusterWhileLaterMembersCallIt(t *testing.T) {
 					c.Start(joined...)
 				}
 				time.Sleep(time.Second)
-				objects := c.Platform.Bucket.GetObjects()
-				c.Platform.Bucket.SetObjects(nil)
+				objects := loseBucket(c.Cluster)
 				electionCount := strings.Count(c.ReadLog("outbox-0"), "elected leader")
 				c.Start(founders...)
 				time.Sleep(10 * time.Second)
@@ -60,8 +59,7 @@ func TestSecondClusterOfARemovedFounderRefusesReads(t *testing.T) {
 			c.RunMemberCommand("remove " + name)
 		}
 		time.Sleep(time.Second)
-		objects := c.Platform.Bucket.GetObjects()
-		c.Platform.Bucket.SetObjects(nil)
+		objects := loseBucket(c.Cluster)
 		c.Cut(joined, founders)
 		c.Start(founders...)
 		c.WaitUntilServing(founders...)
