@@ -41,6 +41,7 @@ type coordinator struct {
 	// isSuperseded is set by checkSupersession.
 	isSuperseded atomic.Bool
 
+	sequencer *headClient
 	// sequencerSite is that of the sequencer's leader at the last read of the head, or nil.
 	sequencerSite atomic.Pointer[string]
 
@@ -57,6 +58,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	c := &coordinator{node: n, historyLossLog: rate.Sometimes{Interval: time.Minute}, getTime: wait.StartClock(), headRequested: make(chan struct{}, 1)}
 	c.stateMachine = &stateMachine{getTime: c.getTime}
 	c.outbox.timing = n.Timing
+	c.sequencer = &headClient{node: n}
 	c.callers = newCallerLog(n)
 	c.raiseFormatVersion = n.LoadFormatRecord()
 	if err := c.loadLongestWindow(); err != nil {

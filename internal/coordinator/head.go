@@ -23,11 +23,10 @@ const (
 
 // followHead reads the sequencer's head until ctx ends. The leader also sends the watermark and the trim generation.
 func (c *coordinator) followHead(ctx context.Context) {
-	client := &headClient{node: c.node}
 	var lastHead uint64
 	var lastActivity time.Duration
 	for ctx.Err() == nil {
-		head, err := c.syncHead(ctx, client)
+		head, err := c.syncHead(ctx)
 		if err == nil && head != lastHead {
 			lastHead, lastActivity = head, c.getTime()
 		}
@@ -69,7 +68,7 @@ func (c *coordinator) waitForHeadRequest(ctx context.Context, interval time.Dura
 	}
 }
 
-func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head uint64, err error) {
+func (c *coordinator) syncHead(ctx context.Context) (head uint64, err error) {
 	request := &genpinv1.SyncHeadRequest{}
 	c.mutex.Lock()
 	c.outbox.recordRequest(c.getTime())
@@ -84,7 +83,7 @@ func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head ui
 	}
 	c.mutex.Unlock()
 	committed, sendTime := c.stateMachine.getState(), c.getTime()
-	response, err := client.callSyncHead(ctx, request)
+	response, err := c.sequencer.callSyncHead(ctx, request)
 	c.raiseFormatVersion(response.GetFormatVersion())
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -92,7 +91,9 @@ func (c *coordinator) syncHead(ctx context.Context, client *headClient) (head ui
 		c.outbox.recordError(err)
 		return 0, err
 	}
-	c.sequencerSite.Store(new(client.leader.Site))
+	if leader := c.sequencer.leader.Load(); leader != nil {
+		c.sequencerSite.Store(&leader.Site)
+	}
 	c.outbox.now = c.getTime()
 	if !c.outbox.recordHead(response, sendTime, committed) {
 		c.historyLossLog.Do(func() {

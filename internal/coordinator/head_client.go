@@ -15,11 +15,12 @@ import (
 )
 
 // headClient calls the sequencer's leader. After a failure it searches among all members at once. Trying them in turn
-// would leave a new leader unasked for as long as a call to the silent old one lasts.
+// would leave a new leader unasked for as long as a call to the silent old one lasts. It is safe for concurrent use, and a
+// member has only one, so that no caller waits for a leader that another has found silent.
 type headClient struct {
 	node *node.Node
-	// leader answered the last call, or is zero.
-	leader            membership.Member
+	// leader answered the last search, or is nil once a call to it has failed.
+	leader            atomic.Pointer[membership.Member]
 	hasExchangedViews atomic.Bool
 }
 
@@ -64,15 +65,16 @@ func (h *headClient) callRecordPublication(
 func callLeader[Response any](ctx context.Context, h *headClient, call sequencerCall[Response]) (*Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, h.node.Timing.Extend(headTimeout, 2))
 	defer cancel()
-	var outcome headOutcome[Response]
-	if h.leader.ID != 0 {
-		outcome = callMember(ctx, h, h.leader, call)
-	} else {
-		outcome = searchLeader(ctx, h, call)
+	if leader := h.leader.Load(); leader != nil {
+		outcome := callMember(ctx, h, *leader, call)
+		if !outcome.isFromLeader() {
+			h.leader.CompareAndSwap(leader, nil)
+		}
+		return outcome.response, outcome.err
 	}
-	h.leader = membership.Member{}
+	outcome := searchLeader(ctx, h, call)
 	if outcome.isFromLeader() {
-		h.leader = outcome.member
+		h.leader.Store(&outcome.member)
 	}
 	return outcome.response, outcome.err
 }

@@ -26,11 +26,9 @@ const timeoutResolution = 25 * time.Millisecond
 
 // leadership is one period in which this member leads one term.
 type leadership struct {
-	term      uint64
-	done      <-chan struct{}
-	publisher *publisher // guarded by coordinator.mutex
-	// sequencer belongs to publishWatermark.
-	sequencer     *headClient
+	term          uint64
+	done          <-chan struct{}
+	publisher     *publisher // guarded by coordinator.mutex
 	wake          chan struct{}
 	hostConnected chan struct{}
 	announcement  atomic.Pointer[announcement]
@@ -80,7 +78,6 @@ func (c *coordinator) lead(ctx context.Context, term uint64, member *memberServi
 	l := &leadership{term: term, done: ctx.Done(), wake: make(chan struct{}, 1), hostConnected: make(chan struct{}, 1)}
 	l.member = member
 	l.grantPolicy = grantPolicy{}
-	l.sequencer = &headClient{node: c.node}
 	c.mutex.Lock()
 	l.publisher = newPublisher(getShardCounts(c.node.Config), &c.outbox, c.stateMachine.getState(), replication.GetEpoch(term), c.getTime())
 	l.publisher.advanceMoves(c.stateMachine.getPlacement(), c.getTime())
@@ -141,7 +138,7 @@ func (c *coordinator) recordPublication(
 		return nil, nil, nil
 	}
 	request := &genpinv1.RecordPublicationRequest{HistoryId: next.historyID, Generation: next.published}
-	response, err := l.sequencer.callRecordPublication(ctx, request)
+	response, err := c.sequencer.callRecordPublication(ctx, request)
 	return request, response, err
 }
 

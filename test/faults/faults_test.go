@@ -21,7 +21,7 @@ const cpusPerCluster = 10
 
 var (
 	clusterSlots = make(chan struct{}, max(1, runtime.NumCPU()/cpusPerCluster))
-	// machineMutex is held exclusively by a case that uses all CPUs.
+	// machineMutex is held exclusively by a case that uses all CPUs, or needs the disk to itself.
 	machineMutex sync.RWMutex
 
 	// raceTimes are 10 times those of the profile, as is the CPU time of each read and event with the race detector.
@@ -63,7 +63,12 @@ func TestSchedules(t *testing.T) {
 }
 
 func runSchedule(t *testing.T, nameOrPath string, selected scheduletest.Case) {
-	runScheduleUnder(t, machineMutex.RLocker(), nameOrPath, selected)
+	lock := machineMutex.RLocker()
+	if nameOrPath == "random" {
+		// Its reads allow 1 s of staleness during a failover, which another cluster's writes to the disk can use up.
+		lock = &machineMutex
+	}
+	runScheduleUnder(t, lock, nameOrPath, selected)
 }
 
 func runScheduleUnder(t *testing.T, lock sync.Locker, nameOrPath string, selected scheduletest.Case) {

@@ -133,3 +133,32 @@ func TestLeaderWhosePublicationIsStalledHandsOver(t *testing.T) {
 		}
 	})
 }
+
+// K1970: the publisher called the silent leader again, although the reads of the head had found its successor.
+func TestPublicationWaitsOnlyOnceForASilentSequencer(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Options{}, func(c *simulation.Cluster) {
+		const pauseCount, maxMedianDelay = 9, 150 * time.Millisecond
+		producer, err := c.Client.OpenProducer(c.T.Context(), "orders")
+		require.NoError(c.T, err)
+		defer producer.Close()
+		// These are the times from the first receipt after a pause until a read has that transaction.
+		var delays []time.Duration
+		for range pauseCount {
+			leader := waitForGroupLeader(c, "sequencer", "", 5*time.Second)
+			// No publication is in progress when the leader falls silent.
+			time.Sleep(time.Second)
+			c.Pause(leader.name)
+			a := &application{client: c.Client, producer: producer, slowest: map[callKind]time.Duration{}}
+			ctx, cancel := context.WithTimeout(c.T.Context(), 1500*time.Millisecond)
+			a.run(ctx, c.T, time.Now())
+			cancel()
+			require.NotZero(c.T, a.firstVisibility)
+			delays = append(delays, a.firstVisibility-a.firstReceipt)
+			c.Resume(leader.name)
+		}
+		slices.Sort(delays)
+		c.T.Log(delays)
+		require.Less(c.T, delays[pauseCount/2], maxMedianDelay)
+	})
+}
