@@ -11,6 +11,7 @@ const (
 	RequestSearches        = 3
 	RequestWalks           = 4
 	RequestSearchTimeoutMs = 7
+	RequestCanceledIDs     = 8
 )
 
 // Fields of StoreReadResponse.

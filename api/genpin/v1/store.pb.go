@@ -126,8 +126,11 @@ type StoreReadRequest struct {
 	AcceptsParts bool `protobuf:"varint,6,opt,name=accepts_parts,json=acceptsParts,proto3" json:"accepts_parts,omitempty"`
 	// If not 0: nobody waits for the searches once this time has passed, so the host may fail them. A host may ignore it.
 	SearchTimeoutMs uint32 `protobuf:"varint,7,opt,name=search_timeout_ms,json=searchTimeoutMs,proto3" json:"search_timeout_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The ids of earlier requests of this stream, with a search_timeout_ms, for whose searches nobody waits any longer.
+	// The host may fail those, and still responds to each request.
+	CanceledIds   []uint64 `protobuf:"varint,8,rep,name=canceled_ids,json=canceledIds,proto3" json:"canceled_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoreReadRequest) Reset() {
@@ -200,6 +203,13 @@ func (x *StoreReadRequest) GetSearchTimeoutMs() uint32 {
 		return x.SearchTimeoutMs
 	}
 	return 0
+}
+
+func (x *StoreReadRequest) GetCanceledIds() []uint64 {
+	if x != nil {
+		return x.CanceledIds
+	}
+	return nil
 }
 
 type StoreReadResponse struct {
@@ -1807,14 +1817,15 @@ const file_genpin_v1_store_proto_rawDesc = "" +
 	"\x11ListShardsRequest\"O\n" +
 	"\x12ListShardsResponse\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12!\n" +
-	"\fsplit_counts\x18\x02 \x03(\rR\vsplitCounts\"\x85\x02\n" +
+	"\fsplit_counts\x18\x02 \x03(\rR\vsplitCounts\"\xac\x02\n" +
 	"\x10StoreReadRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\alookups\x18\x02 \x03(\v2\x11.genpin.v1.LookupR\alookups\x122\n" +
 	"\bsearches\x18\x03 \x03(\v2\x16.genpin.v1.SearchQueryR\bsearches\x12)\n" +
 	"\x05walks\x18\x04 \x03(\v2\x13.genpin.v1.HostWalkR\x05walks\x12#\n" +
 	"\raccepts_parts\x18\x06 \x01(\bR\facceptsParts\x12*\n" +
-	"\x11search_timeout_ms\x18\a \x01(\rR\x0fsearchTimeoutMsJ\x04\b\x05\x10\x06\"\x96\x03\n" +
+	"\x11search_timeout_ms\x18\a \x01(\rR\x0fsearchTimeoutMs\x12%\n" +
+	"\fcanceled_ids\x18\b \x03(\x04B\x02\x10\x00R\vcanceledIdsJ\x04\b\x05\x10\x06\"\x96\x03\n" +
 	"\x11StoreReadResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\x12durable_generation\x18\x02 \x01(\x04R\x11durableGeneration\x121\n" +

@@ -22,6 +22,8 @@ const (
 
 	// searchTimeoutMargin lets a read end with the error of its own deadline, before a host fails its search.
 	searchTimeoutMargin = 20 * time.Millisecond
+	// Searches are canceled only from minCanceledAge on, by which ordinary ones have ended.
+	minCanceledAge = 10 * time.Millisecond
 
 	maxPrefetchedTags   = 64
 	maxFreeBatches      = 256
@@ -46,6 +48,8 @@ type batch[T Tag] struct {
 	sentAt         time.Duration
 	// hedgedAtAge is the batch's age when it was last hedged, or 0.
 	hedgedAtAge time.Duration
+	// isCanceled is set once the host has been told that nobody waits for the searches.
+	isCanceled bool
 }
 
 func (b *batch[T]) isProbe() bool {
@@ -148,6 +152,7 @@ func (r *Router[T]) sendBatch(b *batch[T]) {
 		h.askedAt = r.now
 	}
 	b.sentAt = r.now
+	b.message = r.appendCancellations(b.message, h)
 	h.sent = append(h.sent, b)
 	if len(b.queries[searchKind]) > 0 {
 		timeout := max(b.searchDeadline-r.now, 0) + searchTimeoutMargin
@@ -155,6 +160,21 @@ func (r *Router[T]) sendBatch(b *batch[T]) {
 	}
 	h.link.Send(b.message)
 	r.Statistics.MessageCounts[h.store-1]++
+}
+
+// appendCancellations names the batches of h whose reads have ended, or have another replica's answers. A busy host gets
+// a probe in each period of CheckHosts, so this needs no message of its own.
+func (r *Router[T]) appendCancellations(message []byte, h *host[T]) []byte {
+	for _, b := range h.sent {
+		if r.now-b.sentAt < minCanceledAge {
+			break
+		}
+		if searches := b.queries[searchKind]; len(searches) > 0 && !b.isCanceled && !slices.ContainsFunc(searches, (*query[T]).isLive) {
+			b.isCanceled = true
+			message = wire.AppendVarint(message, storewire.RequestCanceledIDs, b.id)
+		}
+	}
+	return message
 }
 
 // failBatch recycles a batch that is in no list and will get no results.

@@ -16,9 +16,11 @@ import (
 type liveTag struct {
 	deadline time.Duration
 	isHeavy  bool
+	// hasEnded is nil for a read that never ends.
+	hasEnded *bool
 }
 
-func (liveTag) IsLive() bool                 { return true }
+func (l liveTag) IsLive() bool               { return l.hasEnded == nil || !*l.hasEnded }
 func (liveTag) GetStartTime() time.Duration  { return 0 }
 func (l liveTag) GetDeadline() time.Duration { return l.deadline }
 func (l liveTag) HasHeavySearch() bool       { return l.isHeavy }
@@ -52,7 +54,7 @@ func TestHeavySearchesHaveBatchesOfTheirOwnAndEachHasItsLatestDeadline(t *testin
 	config := nodetest.NewConfig(t, cluster.Shape{ReplicaCount: 1, DocumentShardCount: 1})
 	connect := func(string, string, string, func([]byte, error)) Link { return silentLink{} }
 	router := NewRouter[liveTag](config, connect, sendingHandler{}, 0)
-	for _, tag := range []liveTag{{3 * time.Second, false}, {5 * time.Second, true}, {2 * time.Second, false}, {9 * time.Second, true}} {
+	for _, tag := range []liveTag{{3 * time.Second, false, nil}, {5 * time.Second, true, nil}, {2 * time.Second, false, nil}, {9 * time.Second, true, nil}} {
 		require.Equal(t, 1, router.AddSearch(tag, nil))
 	}
 	batches := slices.Clone(router.unsent)
@@ -64,4 +66,31 @@ func TestHeavySearchesHaveBatchesOfTheirOwnAndEachHasItsLatestDeadline(t *testin
 		require.Len(t, request.Searches, 2)
 		require.EqualValues(t, (expectedTimeout + searchTimeoutMargin).Milliseconds(), request.SearchTimeoutMs)
 	}
+}
+
+// K1910
+func TestNextMessageCancelsABatchWhoseSearchesHaveAllEnded(t *testing.T) {
+	config := nodetest.NewConfig(t, cluster.Shape{ReplicaCount: 1, DocumentShardCount: 1})
+	connect := func(string, string, string, func([]byte, error)) Link { return silentLink{} }
+	router := NewRouter[liveTag](config, connect, sendingHandler{}, 0)
+	var haveEnded [2]bool
+	for index := range haveEnded {
+		router.AddSearch(liveTag{hasEnded: &haveEnded[index]}, nil)
+	}
+	sent := router.unsent[0]
+	router.SetTime(time.Second)
+	router.SendRound(genpinv1.Store_STORE_DOCUMENT)
+	router.SetTime(time.Second + minCanceledAge)
+	sendProbe := func() (canceledIDs []uint64) {
+		probe := router.newBatch(sent.host)
+		router.sendBatch(probe)
+		var request genpinv1.StoreReadRequest
+		require.NoError(t, request.UnmarshalVT(probe.message))
+		return request.CanceledIds
+	}
+	haveEnded[0] = true
+	require.Empty(t, sendProbe())
+	haveEnded[1] = true
+	require.Equal(t, []uint64{sent.id}, sendProbe())
+	require.Empty(t, sendProbe())
 }

@@ -98,6 +98,7 @@ type readStream struct {
 	hasMissed atomic.Bool
 	workers   *wait.Workers
 	running   sync.WaitGroup
+	searches  runningSearches
 }
 
 // Read implements StoreService.
@@ -125,6 +126,9 @@ func (s *readService) Read(stream genpinv1.StoreService_ReadServer) error {
 }
 
 func (c *readStream) dispatchBatch(batch *readBatch) {
+	for _, id := range batch.canceledIDs {
+		c.searches.cancelBatch(id)
+	}
 	c.metrics.readBatches.Inc()
 	c.metrics.lookups.Add(float64(len(batch.lookups)))
 	c.metrics.walks.Add(float64(len(batch.walks)))
@@ -150,12 +154,15 @@ func (c *readStream) dispatchBatch(batch *readBatch) {
 		return
 	}
 	if searchCount > 0 && batch.searchTimeout > 0 {
-		batch.searchDeadline = time.Now().Add(batch.searchTimeout)
+		batch.searchContext = c.searches.addBatch(c.stream.Context(), batch.id, batch.searchTimeout)
 	}
 	c.running.Add(1)
 	c.workers.Go(func() {
 		defer c.running.Done()
 		defer releaseCapacity()
+		if batch.searchContext != nil {
+			defer c.searches.cancelBatch(batch.id)
+		}
 		c.waitForGeneration(batch.newestGeneration)
 		// Point reads beside searches are for bodies, which are the last round of their reads.
 		if batch.acceptsParts && len(batch.subkeys) > 0 && len(batch.searches) > 0 {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"cmp"
+	"context"
 	"sync"
 	"time"
 
@@ -35,9 +36,10 @@ type readBatch struct {
 	subkeys          [][]byte
 	newestGeneration uint64
 	acceptsParts     bool
-	// searchTimeout is 0 if the request has none. searchDeadline is zero unless the batch has searches and its own goroutine.
-	searchTimeout  time.Duration
-	searchDeadline time.Time
+	// searchTimeout is 0 if the request has none. searchContext is nil unless the batch has one, and its own goroutine.
+	searchTimeout time.Duration
+	searchContext context.Context
+	canceledIDs   []uint64
 
 	results storekit.Results
 	attempt readAttempt
@@ -56,7 +58,8 @@ func (b *readBatch) releaseToPool() {
 	b.newestGeneration = 0
 	b.acceptsParts = false
 	b.searchTimeout = 0
-	b.searchDeadline = time.Time{}
+	b.searchContext = nil
+	b.canceledIDs = nil
 	b.attempt.session.Reset()
 	b.lookups = b.lookups[:0]
 	b.subkeys = b.subkeys[:0]
@@ -74,7 +77,7 @@ func (b *readBatch) getWalkRunner() *walk.Runner {
 }
 
 func (b *readBatch) getItemCount() int {
-	return len(b.lookups) + len(b.subkeys) + len(b.searches) + len(b.walks)
+	return len(b.lookups) + len(b.subkeys) + len(b.searches) + len(b.walks) + len(b.canceledIDs)
 }
 
 func (b *readBatch) decodeRequest(encoded []byte) error {
@@ -88,6 +91,8 @@ func (b *readBatch) decodeRequest(encoded []byte) error {
 			b.acceptsParts = fields.Integer != 0
 		case storewire.RequestSearchTimeoutMs:
 			b.searchTimeout = time.Duration(uint32(fields.Integer)) * time.Millisecond
+		case storewire.RequestCanceledIDs:
+			b.canceledIDs = append(b.canceledIDs, fields.Integer)
 		case storewire.RequestLookups:
 			err = b.decodeLookup(fields.Bytes)
 		case storewire.RequestWalks:

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -126,7 +125,7 @@ func (h *Host) encodeResponse(ctx context.Context, buffer []byte, batch *readBat
 		}
 		batch.results.Reset(buffer)
 		attempt.readLookups(ctx, batch.lookups, &batch.results)
-		buffer = attempt.appendSearches(ctx, batch.results.Buffer, batch.searches, batch.searchDeadline)
+		buffer = attempt.appendSearches(cmp.Or(batch.searchContext, ctx), batch.results.Buffer, batch.searches)
 		if attempt.finish() {
 			return attempt.schemas.AppendFields(buffer)
 		}
@@ -373,15 +372,9 @@ func checkCapabilities(backend storekit.Backend, query *genpinv1.SearchQuery) *a
 	return nil
 }
 
-// appendSearches ends the searches at deadline, unless that is zero.
-func (a *readAttempt) appendSearches(ctx context.Context, buffer []byte, queries []*genpinv1.SearchQuery, deadline time.Time) []byte {
+func (a *readAttempt) appendSearches(ctx context.Context, buffer []byte, queries []*genpinv1.SearchQuery) []byte {
 	if len(queries) == 0 {
 		return buffer
-	}
-	if !deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, deadline)
-		defer cancel()
 	}
 	a.searches = a.searches[:0]
 	a.backends = a.backends[:0]
