@@ -12,6 +12,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/bilmora/genpin/internal/blockcache"
 	"github.com/bilmora/genpin/internal/blockio"
@@ -43,13 +44,19 @@ type DiskPool struct {
 	cache  *blockcache.Cache
 	files  *fileCache
 	reader *blockio.Reader
+	// filePermits has one permit for each file that a session is reading, which stays open even if files evicts it.
+	filePermits *semaphore.Weighted
 	// readCounts is indexed by ReadPurpose.
 	readCounts [ReadPurposeCount]atomic.Uint64
 }
 
 // NewDiskPool returns a pool whose cache holds up to cacheBytes. The caller must close it after its engines.
 func NewDiskPool(cacheBytes int64) *DiskPool {
-	return &DiskPool{cache: blockcache.New(cacheBytes), files: newFileCache(), reader: blockio.NewReader()}
+	descriptorBudget := getDescriptorBudget()
+	return &DiskPool{
+		cache: blockcache.New(cacheBytes), files: newFileCache(descriptorBudget / 2), reader: blockio.NewReader(),
+		filePermits: semaphore.NewWeighted(int64(descriptorBudget / 4)),
+	}
 }
 
 // UsesIOURing reports whether the kernel allows io_uring.

@@ -7,12 +7,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/bilmora/genpin/internal/mvcc"
 	"github.com/bilmora/genpin/internal/mvcc/mvcctest"
 )
 
-// K1378
+// K1378, K1911
 func TestOpenFilesDoNotGrowWithTheHistory(t *testing.T) {
 	const flushCount, cachedFileCount = 600, 8
 	var openCount, peakCount atomic.Int64
@@ -44,8 +45,18 @@ func TestOpenFilesDoNotGrowWithTheHistory(t *testing.T) {
 	require.NoError(t, f.disk.LoadManifest(f.manifest))
 	require.NoError(t, f.disk.FinishImport(0, 0))
 	f.requireSameContents()
+	var readers errgroup.Group
+	for range 16 {
+		exporter, err := f.disk.Export(f.floor, f.generation)
+		readers.Go(func() error {
+			_, readErr := f.readExport(exporter, err)
+			return readErr
+		})
+	}
+	require.NoError(t, readers.Wait())
 	require.EqualValues(t, cachedFileCount, openCount.Load())
-	require.Less(t, peakCount.Load(), int64(flushCount/4))
+	// Beside the cached files there are those that are being read, and those that the cache is evicting for them.
+	require.LessOrEqual(t, peakCount.Load(), int64(3*cachedFileCount))
 }
 
 // Reads reopen files while flushes remove them.

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"context"
 	"sync/atomic"
 	"syscall"
 
@@ -44,12 +45,25 @@ func (f *segmentFile) release() {
 // fileCache has the files of the most recently read segments. A host can have more segments than descriptors.
 type fileCache = lru.Cache[*segment, *segmentFile]
 
-// newFileCache returns a cache that takes at most half of the process's descriptors.
-func newFileCache() *fileCache {
+// getDescriptorBudget returns half of the process's limit. A DiskPool gives half of that to its fileCache and a quarter to
+// the files that are being read. The rest is for the io_uring of each concurrent read, which has at least one such file.
+func getDescriptorBudget() int {
 	var limit syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
-	cache, _ := lru.NewWithEvict(int(min(limit.Cur/2, 1<<20))+1, func(_ *segment, file *segmentFile) { file.release() })
+	return int(min(max(limit.Cur/2, 4), 1<<21))
+}
+
+func newFileCache(fileCount int) *fileCache {
+	cache, _ := lru.NewWithEvict(fileCount, func(_ *segment, file *segmentFile) { file.release() })
 	return cache
+}
+
+// acquireFilePermit waits only if heldCount, the number of permits that the caller holds, is 0. That prevents a deadlock.
+func (p *DiskPool) acquireFilePermit(heldCount int) (isAcquired bool) {
+	if heldCount > 0 {
+		return p.filePermits.TryAcquire(1)
+	}
+	return p.filePermits.Acquire(context.Background(), 1) == nil
 }
 
 // acquireFile returns the file of s, which the caller must release, or nil if s has left the view. It records damage.

@@ -20,7 +20,7 @@ const (
 	// Blocks at most maxGapBytes apart are read together, up to maxReadBytes.
 	maxGapBytes  = 8 << 10
 	maxReadBytes = 256 << 10
-	// maxSessionFileCount bounds the files that a session keeps open beyond the fileCache.
+	// maxSessionFileCount bounds the file permits of one session.
 	maxSessionFileCount = 128
 	// maxRetainedSessionBytes keeps the buffers of an unusually large read from being reused.
 	maxRetainedSessionBytes = 1 << 20
@@ -244,6 +244,7 @@ func (s *DiskSession) readBlocks(reads []blockRead) (err error) {
 	for _, file := range s.files {
 		file.release()
 	}
+	pool.filePermits.Release(int64(len(s.files)))
 	for index := range s.requests {
 		blockio.ReleaseBuffer(s.requests[index].Buffer)
 	}
@@ -255,17 +256,20 @@ func (s *DiskSession) readBlocks(reads []blockRead) (err error) {
 
 // planRequests sets files and requests for the first readCount of reads, which must be sorted.
 func (s *DiskSession) planRequests(reads []blockRead) (readCount int, err error) {
-	for readCount < len(reads) && len(s.files) < maxSessionFileCount {
+	pool := reads[0].engine.pool
+	for readCount < len(reads) && len(s.files) < maxSessionFileCount && pool.acquireFilePermit(len(s.files)) {
 		first := readCount
 		for ; readCount < len(reads) && reads[readCount].segment == reads[first].segment; readCount++ {
 			reads[readCount].requestIndex = -1
 		}
 		file, openErr := reads[first].engine.acquireFile(reads[first].segment)
 		err = cmp.Or(err, openErr)
-		if file != nil {
-			s.files = append(s.files, file)
-			s.addRequests(file, reads[first:readCount])
+		if file == nil {
+			pool.filePermits.Release(1)
+			continue
 		}
+		s.files = append(s.files, file)
+		s.addRequests(file, reads[first:readCount])
 	}
 	return readCount, err
 }
@@ -291,6 +295,8 @@ func (s *DiskSession) readRange(e *DiskEngine, source *segment, start, end int) 
 	if source == nil {
 		return blockio.Request{}, false
 	}
+	e.pool.acquireFilePermit(0)
+	defer e.pool.filePermits.Release(1)
 	file, _ := e.acquireFile(source) // The caller then reads each block, and gets the error.
 	if file == nil {
 		return blockio.Request{}, false

@@ -2,14 +2,18 @@ package mvcc
 
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 )
 
 // NewStressedMemoryEngine returns a memory engine with tiny nodes and only the
 // hash bits of hashMask, so that small tests build deep trees and collisions.
 func NewStressedMemoryEngine(hashMask uint64) Engine { return newMemoryEngine(48, hashMask) }
 
-// LimitOpenFiles makes the pool cache at most fileCount files.
-func (p *DiskPool) LimitOpenFiles(fileCount int) { p.files.Resize(fileCount) }
+// LimitOpenFiles makes the pool cache at most fileCount files, and read as many at a time.
+func (p *DiskPool) LimitOpenFiles(fileCount int) {
+	p.files.Resize(fileCount)
+	p.filePermits = semaphore.NewWeighted(int64(fileCount))
+}
 
 // NewStressedDiskEngine returns a disk engine with tiny nodes and segments, and 64 buckets.
 func NewStressedDiskEngine(pool *DiskPool, fs vfs.FS, directory string) *DiskEngine {
