@@ -196,7 +196,7 @@ func (s *readService) completeRead(c *caller, r *read.Read) (size int) {
 		size = r.Complete()
 	} else {
 		c.prepareResult(s.largeWork, r.UnsentBytes, func() {
-			if r.Err == nil && r.UnsentBytes > limits.MaxReadWorkBytes && s.clock.getTime() >= r.Deadline {
+			if r.Err == nil && r.IsSlowToComplete() && s.clock.getTime() >= r.Deadline {
 				r.Err = errCompletionLate
 			}
 			size = r.Complete()
@@ -221,7 +221,7 @@ func getReadTimeout(ctx context.Context) time.Duration {
 
 var (
 	errTooManyLargeRequests = apierror.New(apierror.Overloaded, "the gateway has more large requests than it can decode; retry with backoff")
-	errCompletionLate       = apierror.New(apierror.Overloaded, "the read reached its deadline behind other large results; retry with backoff")
+	errCompletionLate       = apierror.New(apierror.Overloaded, "the read reached its deadline behind other costly results; retry with backoff")
 )
 
 // errImpaired has no reason, like a broken connection, so that clients try another gateway.

@@ -10,9 +10,9 @@ import (
 	"github.com/bilmora/genpin/internal/storewire"
 )
 
-// The stores keep an owner's documents under one key, in no index. A read scans that key beside its search. It ranks the
-// rows of each round before it requests the next, and keeps only the best. So its memory does not grow with the owner's
-// documents, and its work counts towards the limits of its loop, and ends at its deadline.
+// The stores keep an owner's documents under one key, in no index. A read scans that key beside its search. A large read
+// ranks the rows of each round before it requests the next, and keeps only the best. So its memory does not grow with the
+// owner's documents, and its work ends at its deadline. Any other read ranks them in Complete, which no main loop waits for.
 
 // The scans of an owner's key. Both are ordered by the documents' ids.
 const (
@@ -36,8 +36,18 @@ type ownDocuments struct {
 	// keywordWeights are the encoded KeywordWeights of the shared documents' search, if the query has a text.
 	keywordWeights []byte
 	scans          [scanCount]ownScan
+	// unranked have arrived, and have unrankedBytes.
+	unranked      []ownDocument
+	unrankedBytes int
 	// ranker is nil until the first document is ranked.
 	ranker *ownRanker
+}
+
+type ownDocument struct {
+	id     []byte
+	stored storewire.Row
+	// namedVector is the value of its searched vector, or nil.
+	namedVector []byte
 }
 
 type ownScan struct {
@@ -59,7 +69,7 @@ func (o *ownDocuments) getByteCount() int {
 	if o == nil {
 		return 0
 	}
-	return len(o.search) + o.scans[documentScan].lastBytes + o.scans[vectorScan].lastBytes + o.ranker.getByteCount()
+	return len(o.search) + o.scans[documentScan].lastBytes + o.scans[vectorScan].lastBytes + o.unrankedBytes + o.ranker.getByteCount()
 }
 
 // checkOwner checks what names the owner, if anything does.
@@ -130,7 +140,7 @@ func (r *Read) addOwnRows(index int, result *storewire.LookupResult) *apierror.E
 	return r.advanceOwnScans()
 }
 
-// advanceOwnScans ranks the documents for which everything has arrived, and continues the scans that have run out of rows.
+// advanceOwnScans offers the documents for which everything has arrived, and continues the scans that have run out of rows.
 func (r *Read) advanceOwnScans() *apierror.Error {
 	own := r.documents.own
 	if r.hasRanking(keywordRanking) && own.keywordWeights == nil {
@@ -148,7 +158,7 @@ func (r *Read) advanceOwnScans() *apierror.Error {
 		if len(vectors.rows) > 0 && bytes.Equal(vectors.getID(), documents.getID()) {
 			namedVector = vectors.rows[0].Value
 		}
-		if err := r.offerOwnDocument(string(documents.getID()), documents.rows[0], namedVector); err != nil {
+		if err := r.offerOwnDocument(ownDocument{documents.getID(), documents.rows[0], namedVector}); err != nil {
 			return err
 		}
 	}

@@ -112,11 +112,33 @@ func (r *Read) newOwnRanker() (_ *ownRanker, err error) {
 	return ranker, nil
 }
 
-// offerOwnDocument takes the documents in the order of their ids. namedVector is the value of its searched vector, or nil.
-func (r *Read) offerOwnDocument(id string, stored storewire.Row, namedVector []byte) *apierror.Error {
-	if err := r.chargeWork(r.estimateOwnWork(stored.Value)); err != nil {
+// offerOwnDocument takes the documents in the order of their ids.
+func (r *Read) offerOwnDocument(offered ownDocument) *apierror.Error {
+	if err := r.chargeWork(r.estimateOwnWork(offered.stored.Value)); err != nil {
 		return err
 	}
+	own := r.documents.own
+	own.unranked = append(own.unranked, offered)
+	own.unrankedBytes += len(offered.stored.Subkey) + len(offered.stored.Value) + len(offered.namedVector)
+	if r.workBytes <= limits.MaxReadWorkBytes {
+		return nil
+	}
+	return r.drainUnranked()
+}
+
+func (r *Read) drainUnranked() *apierror.Error {
+	own := r.documents.own
+	for _, offered := range own.unranked {
+		if err := r.rankOwnDocument(string(offered.id), offered.stored, offered.namedVector); err != nil {
+			return err
+		}
+	}
+	own.unranked = slices.Delete(own.unranked, 0, len(own.unranked))
+	own.unrankedBytes = 0
+	return nil
+}
+
+func (r *Read) rankOwnDocument(id string, stored storewire.Row, namedVector []byte) *apierror.Error {
 	own := r.documents.own
 	var err error
 	if own.ranker == nil {
@@ -208,6 +230,9 @@ func (r *Read) rankOwnDocuments() *apierror.Error {
 	d := &r.documents
 	if !d.own.scans[documentScan].isFinished() {
 		return apierror.New(apierror.Internal, "the read has ended before the scan of its own documents")
+	}
+	if err := r.drainUnranked(); err != nil {
+		return err
 	}
 	var rankings [rankingCount][]rankedDocument
 	if ranker := d.own.ranker; ranker != nil {

@@ -48,6 +48,11 @@ func (r *Read) PrefetchResults() {
 // IsQuickToEncode reports whether Complete has nothing to do.
 func (r *Read) IsQuickToEncode() bool { return !r.needsFeatureRewrite() && r.documents.own == nil }
 
+// IsSlowToComplete reports whether Complete can take milliseconds.
+func (r *Read) IsSlowToComplete() bool {
+	return r.UnsentBytes > limits.MaxReadWorkBytes || r.documents.own != nil && len(r.documents.own.unranked) > 0
+}
+
 // needsFeatureRewrite reports whether the response cannot have the stored rows as they are.
 func (r *Read) needsFeatureRewrite() bool {
 	return r.Err == nil && len(r.features) > 0 && (!r.featureQuery.Packed || r.hasDroppedValues)

@@ -291,6 +291,22 @@ func TestRankingOwnDocumentsByKeywordsCountsAsWork(t *testing.T) {
 	require.Nil(t, f.runAttempt(byVector, limits.MaxReadWorkBytes).Err)
 }
 
+// K1912
+func TestMainLoopRanksNoOwnDocument(t *testing.T) {
+	f := newOwnerStores(t)
+	for number := range 4 {
+		f.putOwnDocument(fmt.Sprint(number), strings.Repeat("тариф ", 1+number)+strings.Repeat("и ", 9000), 1, 1)
+	}
+	r := f.runAttempt(&genpinv1.GetContextRequest{Documents: &genpinv1.DocumentQuery{OwnerId: "ann", Text: "тариф", K: 2}}, limits.MaxReadWorkBytes)
+	require.Nil(t, r.Err)
+	require.Nil(t, r.documents.own.ranker)
+	require.True(t, r.IsSlowToComplete())
+	require.Greater(t, r.GetRetainedBytes(), f.acceptedBytes)
+	documents := f.completeRead(r).Documents
+	require.Len(t, documents, 2)
+	require.Equal(t, []string{"3", "2"}, []string{documents[0].Id, documents[1].Id})
+}
+
 // K1390
 func TestOwnerOfManyDocumentsIsSearchedInRoundsWithBoundedMemory(t *testing.T) {
 	const documentCount, k = 6000, 7
