@@ -17,7 +17,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
-	"github.com/bilmora/genpin/internal/limits"
+	"github.com/bilmora/genpin/internal/node"
 	"github.com/bilmora/genpin/internal/node/nodetest"
 	"github.com/bilmora/genpin/internal/security"
 )
@@ -71,7 +71,7 @@ func TestConnectionsWithoutCredentialsAreBoundedAndDisplaceNoOthers(t *testing.T
 			}
 			oldest = append(oldest, connect())
 			var dials sync.WaitGroup
-			for range limits.MaxAnonymousConnections - 1 {
+			for range node.GetMaxAnonymousConnections() - 1 {
 				dials.Go(func() { connect() })
 			}
 			dials.Wait()
