@@ -96,6 +96,6 @@ At that size the code before these fixes fails only on the vectors of one docume
 
 - **Indexing is in the commit.** 2 to 3 million distinct properties, labels or terms in one request delay publication by 5 to 7 s. That is linear. Indexing in the background would move the wait to the searches.
 - **K1862.** A `put_vector` indexes its stored document's properties again, so 4,000 of them for documents with 1,000 properties delay publication by 12 s. The slices above halved its memory.
-  A fix needs one index of attributes for all vectors.
+  A fix needs one index of attributes for all vectors. [K1922](bugs/bug-k1922-attributes-indexed-for-each-vector.md) has the same cause.
 - **Each shard's checkpoint and backup has a copy of the schema.**
 - **K1039 in a stream,** and the size of one entity's deletes. See [the bug](bugs/bug-k1039-erasure-event-pauses-publication.md).

@@ -60,7 +60,7 @@ The Python client had no throttle, and now has the same one.
 - K203 on a starved machine. With a load average of 150 on 32 CPUs and the generator 2 s late, 13 reads of `TestSchedules/overload` timed out, 11 of them after a check had ended their stream.
   The stream now gets as long again as its check took, in case only the client was slow to read it.
 - K112. A window for each client that follows its latency was designed and not built: a store that is slow without a queue would hold every client at the smallest window,
-  and bug-K112 shows that even 32 permits miss the test's bound. It needs priorities in the hosts.
+  and bug-K112 shows that even 32 permits miss the test's bound. It needs priorities in the hosts. A [spare loop](read-limits.md#bursts-k112) later avoided that.
 - K30 and K130. gRPC sends its own status for an oversized message before a handler runs, and no status can pass a partly written message. A trailer that is set in advance
   cannot be withdrawn, and would spoil every other status.
 

@@ -22,3 +22,9 @@ Others were no longer refused, but their queries shared the FIFO links with the 
 
 **Tried.** With 32 permits instead of 512, that read still took 202 ms in the simulation, and the tests of goodput, bursts, pauses and distant stores failed. A limit that adapts to the delay acts too late, because a burst takes
 all permits before the first answer. What remains is a priority for each client on the links and in the hosts, which changes the store protocol.
+
+## A spare loop
+
+One loop still behaves so. During a burst the gateway now starts [another loop](../read-limits.md#bursts-k112), with its own links, for the callers that have few reads.
+
+**Test.** `TestReadPassesTheBurstOfAnotherCaller`, `TestSpareLoopTakesOnlyLightCallersAsFarAsItHasRoom`.

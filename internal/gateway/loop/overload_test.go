@@ -552,7 +552,7 @@ func TestQueuedRoundsSurviveFaultsAndDeadlines(t *testing.T) {
 	}
 }
 
-// This test is expected to fail, and is skipped if it does. See journal/bugs/bug-K112-one-client-fills-window.md.
+// One loop is expected to fail this test, which is then skipped. A gateway avoids that with its spare loop. See journal/bugs/bug-K112-one-client-fills-window.md.
 func TestReadPassesTheExecutingReadsOfAnotherClient(t *testing.T) {
 	s := newSimulation(t, topology{capacity: 1000})
 	s.advanceTime(time.Second)
