@@ -128,6 +128,14 @@ func testStopAndSnapshot(t *testing.T, f *fixture) {
 	f.requireFeatures("2", nil)
 }
 
+// K1342: the records of a snapshot without notifications are delayed, and cannot be counted in a topic with two partitions.
+func testUnprovenSnapshot(t *testing.T, f *fixture) {
+	require.NoError(t, f.broker.CreateTopic("shop.transaction", 1, nil))
+	f.produceTo("shop.transaction", 0, "", fmt.Sprintf(`{"status": "END", "id": "7:100", "ts_ms": %d}`, time.Now().UnixMilli()))
+	f.start(transactionalMapping, nil).requireFailure(t, "several partitions", "notification.enabled.channels=sink")
+	f.waitForLag("no notification announces")
+}
+
 // K1785: the checkpoint has only the location of the last catalog.
 func testCatalogAfterRestart(t *testing.T, f *fixture) {
 	require.NoError(t, f.broker.CreateTopic("shop.transaction", 1, nil))

@@ -43,6 +43,7 @@ func TestRecords(t *testing.T) {
 		"stop_and_snapshot":      testStopAndSnapshot,
 		"catalog_after_restart":  testCatalogAfterRestart,
 		"new_leader":             testNewLeader,
+		"unproven_snapshot":      testUnprovenSnapshot,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

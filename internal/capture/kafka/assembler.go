@@ -39,6 +39,8 @@ type openTransaction struct {
 	changeCounts []int64
 	// numberingTime is the connector's time from which changes have the numbers that changeCounts refers to, or 0.
 	numberingTime int64
+	// isNumberedBySendTime is set if no notification has given numberingTime. It is then that of the repeated BEGIN's record.
+	isNumberedBySendTime bool
 	// overlapPosition is the previous commit if that lies within the transaction, and the connector has resumed it without
 	// another BEGIN. It is 0 otherwise.
 	overlapPosition uint64
@@ -124,7 +126,7 @@ func (a *assembler) takeChange(head *change) (isNew bool, err error) {
 	if a.versions == nil && head.logPosition < progress.maxPosition {
 		return false, open.newConflictError(a.tableIndex, head)
 	}
-	if head.readTime >= open.numberingTime {
+	if head.readTime >= open.numberingTime || open.isNumberedBySendTime && head.sendTime >= open.numberingTime {
 		progress.addNumber(head.number)
 	}
 	progress.maxPosition = max(progress.maxPosition, head.logPosition)

@@ -222,7 +222,12 @@ func (a *attempt) createSequencer(ctx context.Context, c *converter, first *barr
 	if a.transactions.snapshot == nil {
 		return a.restoreCatalog(ctx, c, first)
 	}
-	a.Logger.Info("reading a snapshot of the connector", "row_counts", a.newestSnapshot.rowCounts)
+	if a.newestSnapshot.isUnannounced {
+		a.Logger.Warn("reading a snapshot that no notification announces, and may not end if a mapped table had under two rows",
+			"remedy", a.transactions.describeNotificationSettings())
+	} else {
+		a.Logger.Info("reading a snapshot of the connector", "row_counts", a.newestSnapshot.rowCounts)
+	}
 	return a.startReplacement(ctx, c.mapper)
 }
 
@@ -359,6 +364,7 @@ func (a *attempt) handleStop(cause error) error {
 		return &permanentError{cause}
 	}
 	if !a.HasProgressed() {
+		a.needsSnapshot = errors.Is(cause, errNoNotification)
 		return cause
 	}
 	if !a.isStopReported {

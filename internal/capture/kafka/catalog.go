@@ -14,6 +14,8 @@ type catalogState struct {
 	PreviousCommit uint64 `json:"previous_commit"`
 	// VerifiedCommit is the PreviousCommit of the catalog before. That heartbeat had committed before the last one read.
 	VerifiedCommit uint64 `json:"verified_commit"`
+	// MessageCommit is the highest previous commit of the logical messages before the first catalog.
+	MessageCommit uint64 `json:"message_commit,omitzero"`
 	// last is too large for a checkpoint, which has its digest and the location of its record. It is nil before the first
 	// catalog, and if that record is gone.
 	last      *sourceCatalog
@@ -40,6 +42,12 @@ func (s *transactionSequencer) consumeCatalogs() error {
 	state := &s.positions.Catalog
 	for _, p := range s.messages.partitions {
 		for head := p.getHead(); head != nil && (state.VerifiedCommit < s.positions.Applied || state.isLost()); head = p.getHead() {
+			if state.Position == 0 && head.xid != 0 && head.readTime >= s.positions.SnapshotStartTime {
+				if head.previousCommit == 0 && head.logPosition > s.positions.Applied {
+					return s.newLostOffsetsError()
+				}
+				state.MessageCommit = max(state.MessageCommit, head.previousCommit)
+			}
 			switch {
 			case head.isLooseMessage:
 				state.Slot.HasLooseMessages = true
@@ -76,10 +84,14 @@ func (c *catalogState) mustSkip(heartbeat *change) bool {
 }
 
 // isVerified reports whether a catalog that was read after end's commit shows no DDL that has changed a mapped row.
-// Without any catalog, only a transaction that names no other table than the mapped ones is taken.
+// Without any catalog, only a transaction that names no other table than the mapped ones is taken. Without notifications
+// it waits for its logical messages, since only they may show that it is the first after a delayed snapshot.
 func (s *transactionSequencer) isVerified(end *change) bool {
 	if state := &s.positions.Catalog; state.Position != 0 {
 		return state.VerifiedCommit >= s.positions.Applied && !state.isLost()
+	}
+	if p := &s.positions; end.hasMessages && !p.HasNotifications && p.Catalog.MessageCommit < p.Applied && p.Applied != p.Snapshot {
+		return false
 	}
 	return len(end.unmappedTables) == 0 && !slices.ContainsFunc(s.messages.partitions, (*partition).isHeadUnknown)
 }

@@ -27,6 +27,8 @@ type catalogColumn struct {
 	enumID uint64
 	// version is the row's xmin, or 0 if that is the transaction that created the table.
 	version uint64
+	// grantDigest changes with the column's privileges, and is empty without any.
+	grantDigest string
 }
 
 // enumLabel is a row of pg_enum.
@@ -45,7 +47,7 @@ func hashName(name string) string {
 	return base64.StdEncoding.EncodeToString(sum[:])[:nameHashLength]
 }
 
-// parseColumns takes a "HASH[:TYPE][@VERSION]" for each column number.
+// parseColumns takes a "HASH[:TYPE][@VERSION][~GRANTS]" for each column number.
 func parseColumns(texts []string, named mapping.NamedColumns, enumIDByType map[uint64]uint64) []catalogColumn {
 	var namedHashes []string
 	for _, name := range named.All {
@@ -53,11 +55,12 @@ func parseColumns(texts []string, named mapping.NamedColumns, enumIDByType map[u
 	}
 	columns := make([]catalogColumn, len(texts))
 	for index, text := range texts {
+		text, grantDigest, _ := strings.Cut(text, "~")
 		text, versionText, _ := strings.Cut(text, "@")
 		hash, typeText, _ := strings.Cut(text, ":")
 		columns[index] = catalogColumn{
 			columnName: columnName{Number: index + 1, Hash: hash}, isUsed: named.SelectsAll || slices.Contains(namedHashes, hash),
-			enumID: enumIDByType[parseCount([]byte(typeText))], version: parseCount([]byte(versionText)),
+			enumID: enumIDByType[parseCount([]byte(typeText))], version: parseCount([]byte(versionText)), grantDigest: grantDigest,
 		}
 	}
 	return columns
@@ -83,11 +86,32 @@ func (t *catalogTable) listUsedNames() (names []columnName) {
 // hasUnchangedColumn reports whether a column that is not dropped has the same catalog row in previous.
 func (t *catalogTable) hasUnchangedColumn(previous *catalogTable) bool {
 	for index, column := range t.columns[:min(len(t.columns), len(previous.columns))] {
-		if column == previous.columns[index] && column.Hash != hashName(fmt.Sprintf("........pg.dropped.%d........", column.Number)) {
+		if column == previous.columns[index] && !column.isDropped() {
 			return true
 		}
 	}
 	return false
+}
+
+// hasChangedColumn reports whether getField differs for a column that previous has too.
+func (t *catalogTable) hasChangedColumn(previous *catalogTable, getField func(catalogColumn) string) bool {
+	count := min(len(t.columns), len(previous.columns))
+	return !slices.EqualFunc(t.columns[:count], previous.columns[:count], func(x, y catalogColumn) bool { return getField(x) == getField(y) })
+}
+
+func (n columnName) isDropped() bool {
+	return n.Hash == hashName(fmt.Sprintf("........pg.dropped.%d........", n.Number))
+}
+
+// listNameHashes returns those of the columns that are not dropped, sorted.
+func (r *relation) listNameHashes() (hashes []string) {
+	for _, column := range parseColumns(r.columns, mapping.NamedColumns{}, nil) {
+		if !column.isDropped() {
+			hashes = append(hashes, column.Hash)
+		}
+	}
+	slices.Sort(hashes)
+	return hashes
 }
 
 // listLabels returns those of the enum of each used column.

@@ -25,7 +25,7 @@ type sourceCatalog struct {
 	publishesViaRoot bool
 	// slotPosition is the confirmed_flush_lsn of the connector's slot, or 0.
 	slotPosition uint64
-	// slotXmin is its catalog_xmin, or 0.
+	// slotXmin is its catalog_xmin. It is 0 if that is an inactive slot's too, from which a new one inherits it.
 	slotXmin     uint32
 	publication  rowVersion
 	labelsByEnum map[uint64][]enumLabel
@@ -75,7 +75,8 @@ type relation struct {
 	// defaultColumns is the sum of the numbers of the columns that were added with a default since the last rewrite, and
 	// alteredColumns that of the columns which changed in the same transaction as the relation itself.
 	defaultColumns, alteredColumns uint64
-	// typeDigest changes with a column's type or default.
+	// typeDigest changes with a column's type or default. ALTER TYPE creates the default and the TOAST table anew. For a column
+	// that has neither, any update counts.
 	typeDigest uint64
 
 	// publicationEntries has the id of each row that puts all its changes in the publication.
@@ -136,15 +137,15 @@ func (c *converter) convertMessage(ctx context.Context, source *kgo.Record, conv
 	if err := c.envelope.splitObjects(object, true); err != nil {
 		return err
 	}
+	converted.logPosition = parseCount(findText(c.envelope.source, "lsn"))
+	converted.previousCommit = parsePreviousCommit(findText(c.envelope.source, "sequence"))
+	converted.readTime = findTime(object.Fields).UnixMilli()
+	converted.xid = parseXID(c.envelope.source)
 	if message.Prefix != catalogPrefix && message.Prefix != catalogPrefix+"."+c.file.Debezium.TopicPrefix {
 		converted.isLooseMessage = parseCount(findText(c.envelope.source, "txId")) == 0
 		return nil
 	}
 	converted.kind = heartbeatKind
-	converted.logPosition = parseCount(findText(c.envelope.source, "lsn"))
-	converted.previousCommit = parsePreviousCommit(findText(c.envelope.source, "sequence"))
-	converted.readTime = findTime(object.Fields).UnixMilli()
-	converted.xid = parseXID(c.envelope.source)
 	// The encoding is the connector's binary.handling.mode.
 	for _, decode := range []func(string) ([]byte, error){
 		hex.DecodeString, base64.StdEncoding.DecodeString, base64.URLEncoding.DecodeString,

@@ -36,7 +36,13 @@ func (s *transactionSequencer) checkFirstCatalog(heartbeat *change) error {
 	if catalog.slotPosition == snapshot.Position && catalog.slotXmin != 0 && int32(snapshot.XID-catalog.slotXmin) > 0 {
 		unseen.after = catalog.slotXmin - 1
 	}
-	return s.checkUnseenDDL(catalog, unseen, later)
+	if err := s.checkUnseenDDL(catalog, later, later); err != nil {
+		return err
+	}
+	if err := s.checkUnseenDDL(catalog, unseen, later); err != nil {
+		return fmt.Errorf("%w; if it has preceded the snapshot, let the database's other slots pass it", err)
+	}
+	return nil
 }
 
 // checkOverlappingEnd is checkFirstCatalog for a transaction that was running during the snapshot, whatever the slot's age.

@@ -77,9 +77,11 @@ func (c *tableComparison) compareTable(index int) error {
 	case root.fileID != oldRoot.fileID && isRewrittenByAlter(oldRoot, root):
 		return errRewritten
 	}
-	// ATTACH PARTITION and DETACH PARTITION update the table and each of its columns.
+	// ATTACH PARTITION and DETACH PARTITION update the table and each of its columns. So can GRANT and REVOKE.
 	mayHaveBeenAttached := c.after.publishesViaRoot && root.classVersion != oldRoot.classVersion && !after.hasUnchangedColumn(before)
-	if mayHaveBeenAttached && (root.entryVersion == 0 || c.before.publishesPartitionedTable(root) || c.after.publishesPartitionedTable(root)) {
+	hasOtherGrants := after.hasChangedColumn(before, func(column catalogColumn) string { return column.grantDigest })
+	mayHaveHadTemporaryParent := root.entryVersion == 0 && !hasOtherGrants
+	if mayHaveBeenAttached && (mayHaveHadTemporaryParent || c.before.publishesPossibleParent(oldRoot) || c.after.publishesPossibleParent(root)) {
 		return newDDLError("may have been a partition for a time, whose changes go to the topic of its partitioned table")
 	}
 	c.checks.MayHaveHadOtherName = root.rowType.xmin != oldRoot.rowType.xmin || mayHaveBeenAttached
@@ -87,10 +89,14 @@ func (c *tableComparison) compareTable(index int) error {
 	if err := c.comparePartitions(before, after); err != nil {
 		return err
 	}
+	// A dropped column leaves the sum of defaultColumns, which can hide a new one.
+	hasReplacedColumn := len(after.columns) > len(before.columns) &&
+		after.hasChangedColumn(before, func(column catalogColumn) string { return column.Hash })
 	for _, member := range after.members {
 		previous := cmp.Or(c.before.relationByID[member.id], &relation{})
+		hasNewDefault := member.defaultColumns > previous.defaultColumns || hasReplacedColumn && member.defaultColumns > 0
 		// A named column that a row lacks has marked its items.
-		if after.selectsAll && member.defaultColumns > previous.defaultColumns && member.size != emptySize {
+		if after.selectsAll && hasNewDefault && member.size != emptySize {
 			return errColumnDefault
 		}
 		if member.hasOtherPrimaryKey && member.classVersion != previous.classVersion && member.uniqueIndexes.isRewriteOf(previous.uniqueIndexes) {
@@ -103,10 +109,11 @@ func (c *tableComparison) compareTable(index int) error {
 	return c.compareColumns(before, after)
 }
 
-// publishesPartitionedTable reports whether the publication has another partitioned table than excluded.
-func (c *sourceCatalog) publishesPartitionedTable(excluded *relation) bool {
+// publishesPossibleParent reports whether the publication has another partitioned table with the columns of table.
+func (c *sourceCatalog) publishesPossibleParent(table *relation) bool {
+	nameHashes := table.listNameHashes()
 	for _, r := range c.relationByID {
-		if r.kind == partitionedKind && r.id != excluded.id && len(r.publicationEntries) > 0 {
+		if r.kind == partitionedKind && r.id != table.id && len(r.publicationEntries) > 0 && slices.Equal(r.listNameHashes(), nameHashes) {
 			return true
 		}
 	}

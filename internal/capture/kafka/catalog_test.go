@@ -27,7 +27,7 @@ func newCatalogFixture(t *testing.T) *catalogFixture {
 	messages.addPartition(position{})
 	return &catalogFixture{
 		transactionSequencer: &transactionSequencer{
-			tables: []*topic{{name: "d"}}, messages: messages, positions: sourcePositions{Applied: 100},
+			tables: []*topic{{name: "d"}}, log: &partition{topic: &topic{}}, messages: messages, positions: sourcePositions{Applied: 100},
 		},
 		t: t, converter: newTestConverter(t, `{debezium: {topic_prefix: p}, tables: [{table: d, nodes: [{type: d, id: "d-{id}", properties: all}]}]}`),
 	}

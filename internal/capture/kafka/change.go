@@ -55,6 +55,10 @@ type change struct {
 	// isKeyOnly is set in a delete that is right only if the table has the REPLICA IDENTITY FULL that its mapping declares.
 	isKeyOnly bool
 	isInsert  bool
+	// isLastRow is set in the record that a snapshot marks as the last of its table.
+	isLastRow bool
+	// hasMessages is set in an END that counts logical messages.
+	hasMessages bool
 	// isLooseMessage is set in a logical message outside any transaction.
 	isLooseMessage bool
 	events         []*genpinv1.Event
@@ -66,7 +70,7 @@ type change struct {
 	err error
 
 	transactionID string
-	// xid is the id of the transaction of a snapshot's record or of a heartbeat, or 0.
+	// xid is the id of the transaction of a snapshot's record or of a logical message, or 0.
 	xid uint32
 	// logPosition is the source's position of a snapshot, of a change, of a transaction's first change in a BEGIN, and
 	// of its commit in an END.
@@ -95,4 +99,6 @@ type change struct {
 	clockLead time.Duration
 	// readTime is when the connector made the record, in Unix milliseconds of its own clock.
 	readTime int64
+	// sendTime is the record's timestamp in Kafka, in Unix milliseconds. By default it is from the same clock.
+	sendTime int64
 }

@@ -66,6 +66,7 @@ func (c *converter) convertChunk(ctx context.Context, fetched *chunk) error {
 		converted := &fetched.changes[index]
 		converted.next = position{offset: source.Offset + 1, leaderEpoch: source.LeaderEpoch}
 		converted.recordBytes = changeOverheadBytes + len(source.Key) + len(source.Value)
+		converted.sendTime = source.Timestamp.UnixMilli()
 		if source.Attrs.IsControl() {
 			continue
 		}

@@ -119,7 +119,9 @@ func (c *converter) convertBoundary(ctx context.Context, source *kgo.Record, con
 	for _, collection := range collections {
 		if index := findTable(c.file.Tables, collection.Name); index >= 0 {
 			converted.changeCounts[index] = collection.ChangeCount
-		} else if !strings.Contains(collection.Name, messageCollection) {
+		} else if strings.Contains(collection.Name, messageCollection) {
+			converted.hasMessages = true
+		} else {
 			converted.unmappedTables = append(converted.unmappedTables, collection.Name)
 		}
 	}
@@ -149,6 +151,7 @@ func (c *converter) readOrder(table *mapping.Table, operation string, converted 
 	case operation == "r":
 		converted.kind = snapshotKind
 		converted.xid = parseXID(source)
+		converted.isLastRow = marker == "last" || marker == "last_in_data_collection"
 		return nil
 	case len(transaction) == 0:
 		return newRefusal(`the record has no transaction metadata; set "independent_records: true" under "debezium", `+

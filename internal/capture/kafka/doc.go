@@ -55,7 +55,7 @@
 // once each table has shown that many distinct records. It replaces everything before it, including a snapshot that was
 // interrupted, so the sequencer skips to the newest manifest. With an existing slot, the connector reads each table at
 // its own time, and then sends the transactions since the snapshot's start. So the unit ends only at a commit that
-// follows the last of those reads.
+// follows the last of those reads. Without notifications, the records themselves prove some snapshots (unannounced.go).
 //
 // Debezium writes nothing for DDL. Each heartbeat therefore emits the catalog of tables as a logical message, and an END is
 // applied only once a catalog that was read after its commit shows the mapped tables unchanged. The message also has the

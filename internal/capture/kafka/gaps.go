@@ -119,6 +119,7 @@ func (a *attempt) queueGap(found gap) error {
 // acceptGap returns an error if the missing record at offset may leave a previous value readable. With transactions,
 // the counts show every loss.
 func (a *attempt) acceptGap(p *partition, offset, stableOffset int64) error {
+	p.hasLostRecords = true
 	guard := &p.topic.tombstones
 	if a.transactions != nil || guard.Retention == unlimitedRetention {
 		return nil

@@ -258,6 +258,59 @@ func TestTableThatWasAPartitionForATimeStopsCapture(t *testing.T) {
 	})
 }
 
+// K1924
+func TestRevokeOfThePrivilegesOnAllColumnsStopsNothing(t *testing.T) {
+	const (
+		granted = createTable + "GRANT SELECT (id, state, color) ON d TO connector;" + publishAll
+		revoke  = "REVOKE ALL ON d FROM connector;"
+	)
+	checkHeartbeatCases(t, []heartbeatCase{
+		{granted, revoke, ""},
+		{granted + "CREATE TABLE p (id int) PARTITION BY LIST (id)", revoke, ""},
+		{granted + "CREATE TABLE p (x int, color color, state state, id int) PARTITION BY LIST (id); ALTER TABLE p DROP x",
+			revoke + "ALTER TABLE p ATTACH PARTITION d DEFAULT; ALTER TABLE p DETACH PARTITION d", "a partition for a time"},
+	})
+}
+
+// K1923
+func TestRewriteOfAColumnThatWasAddedWithADefaultStopsCapture(t *testing.T) {
+	const (
+		withDefault    = createTable + publishAll + "INSERT INTO d VALUES (1)\nALTER TABLE d ADD fee int DEFAULT 12;"
+		withoutDefault = withDefault + "ALTER TABLE d ALTER fee DROP DEFAULT;"
+		withToast      = withoutDefault + "ALTER TABLE d ADD note text"
+		rewrite        = "ALTER TABLE d ALTER fee TYPE int USING fee * 100"
+	)
+	checkHeartbeatCases(t, []heartbeatCase{
+		{withDefault, rewrite, "was rewritten"},
+		{withoutDefault, rewrite, "was rewritten"},
+		{withToast, rewrite, "was rewritten"},
+		{withDefault, "VACUUM FULL d", ""},
+		{withToast, "VACUUM FULL d", ""},
+	})
+}
+
+// K1923
+func TestDroppedColumnsHideNoNewDefault(t *testing.T) {
+	h := startHeartbeats(t)
+	h.reset(createTable + publishAll + "INSERT INTO d VALUES (1); ALTER TABLE d ADD a int DEFAULT 1, ADD b int DEFAULT 2")
+	f := newCatalogFixture(t)
+	require.NoError(t, h.addHeartbeat(f))
+	h.execute("ALTER TABLE d DROP a, DROP b, ADD c int DEFAULT 3")
+	require.ErrorContains(t, h.addHeartbeat(f), "with a default")
+}
+
+// K1925
+func TestCatalogXminThatIsInheritedFromAnInactiveSlotBoundsNothing(t *testing.T) {
+	h := startHeartbeats(t)
+	f := h.reset(createTable + publishAll)
+	h.execute("SELECT pg_create_logical_replication_slot('warehouse', 'pgoutput')\nALTER TYPE state ADD VALUE 'c'")
+	h.execute("SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')")
+	f.positions.Catalog.Snapshot = snapshotPoint{XID: h.assignXID(), Position: h.readCatalog(f).slotPosition}
+	require.NoError(t, h.addHeartbeat(f))
+	h.execute("SELECT pg_drop_replication_slot('warehouse')")
+	require.NotZero(t, h.readCatalog(f).slotXmin)
+}
+
 // K1722, K1783, K1784
 func TestRecordsShowWhatTheCatalogsLeaveOpen(t *testing.T) {
 	const (

@@ -22,6 +22,8 @@ type consumer struct {
 	// newestSnapshot describes the newest snapshot that an attempt has seen, or is nil.
 	newestSnapshot *manifest
 	isLoadComplete bool
+	// needsSnapshot is set if capture has stopped at a snapshot that the records do not prove.
+	needsSnapshot bool
 	// permanentErr is the first permanentError. It ends every later attempt.
 	permanentErr error
 }
@@ -76,7 +78,8 @@ func isTransient(err error) bool {
 	return capture.IsTransient(err) || kerr.IsRetriable(err) || kgo.IsRetryableBrokerErr(err)
 }
 
-// ReleaseIfEmpty implements capture.Source. The brokers keep nothing for a stream.
+// ReleaseIfEmpty implements capture.Source. The brokers keep nothing for a stream. One that needs a snapshot stays, since
+// its items would otherwise count as current.
 func (c *consumer) ReleaseIfEmpty(_ context.Context, sink *capture.Sink) (bool, error) {
-	return len(sink.GetWriter().GetCheckpoint()) == 0, nil
+	return len(sink.GetWriter().GetCheckpoint()) == 0 && !c.needsSnapshot, nil
 }

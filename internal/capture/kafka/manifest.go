@@ -56,6 +56,10 @@ type manifest struct {
 	startTime, endTime int64
 	// rowCounts has an element for each table of the mapping, which is unknownRowCount until the table has been read.
 	rowCounts []int
+	// isUnannounced is set if there are no notifications. offset is then -1, and the records give the rest.
+	isUnannounced bool
+	// recordPosition is that of the records of an unannounced snapshot, or 0 for the first that the topics have.
+	recordPosition uint64
 }
 
 const unknownRowCount = -1

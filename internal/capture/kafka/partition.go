@@ -37,6 +37,8 @@ type partition struct {
 	queue       []change
 	queuedBytes int
 	isPaused    bool
+	// hasLostRecords is set once this attempt has passed an offset without a record.
+	hasLostRecords bool
 	// consumed follows the last change that was applied or dropped, and committed the last of a whole unit.
 	consumed, committed position
 	fetchedOffset       int64

@@ -1,6 +1,7 @@
 package kafka
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -22,6 +23,7 @@ type snapshotProgress struct {
 	// takenCounts has the number of distinct records of each table, and takenRecords their digests.
 	takenCounts  []int
 	takenRecords hashtable.Table
+	reads        readInterval
 }
 
 // skipToSnapshot consumes the transaction topic up to the snapshot's STARTED, and reports whether it is past that.
@@ -51,6 +53,9 @@ func (s *transactionSequencer) locateSnapshot(end *change) {
 // nil only if s.snapshot is.
 func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition, end *change) (_ step, isObsolete bool) {
 	head, progress := p.getHead(), s.snapshot
+	if progress != nil && progress.isUnannounced {
+		return s.takeUnannouncedRecord(tableIndex, p)
+	}
 	isNewer := head.logPosition > s.positions.Snapshot || head.readTime > s.positions.SnapshotEndTime
 	switch {
 	case progress != nil && (head.logPosition < progress.minPosition || head.readTime < progress.startTime):
@@ -58,7 +63,7 @@ func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition, 
 	case isNewer && (progress != nil || end == nil || head.logPosition >= end.logPosition):
 		return step{kind: waitStep}, false
 	case isNewer:
-		return step{kind: stopStep, err: s.newNotificationError(p.describeHead() + " belongs to a snapshot that")}, false
+		return s.stopAtUnannouncedRecord(p, s.positions.Applied), false
 	case progress == nil:
 		return step{}, true
 	case progress.position != 0 && head.logPosition != progress.position:
@@ -66,16 +71,22 @@ func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition, 
 			"clocks of the Connect workers%s", p.describeHead(), snapshotRemedy)}, false
 	case progress.addRecord(head.valueDigest):
 		progress.position = head.logPosition
-		s.positions.Catalog.Snapshot = snapshotPoint{XID: head.xid, Position: head.logPosition}
-		progress.takenCounts[tableIndex]++
 		// The connector's clock gives only the duration of the reads, so its offset from the database's does not matter.
 		readDuration := time.Duration(progress.endTime-progress.startTime) * time.Millisecond
 		if readEnd := head.commitTime.Add(readDuration + snapshotMargin); readEnd.After(s.consistentTime) {
 			s.consistentTime = readEnd
 		}
-		return step{kind: applyStep, err: s.checkColumns(p.topic, head), change: p.pop()}, false
+		return s.applySnapshotRecord(tableIndex, p), false
 	}
 	return step{}, true
+}
+
+// applySnapshotRecord takes a head that is a new record of s.snapshot.
+func (s *transactionSequencer) applySnapshotRecord(tableIndex int, p *partition) step {
+	head := p.pop()
+	s.positions.Catalog.Snapshot = snapshotPoint{XID: head.xid, Position: head.logPosition}
+	s.snapshot.takenCounts[tableIndex]++
+	return step{kind: applyStep, err: s.checkColumns(p.topic, head), change: head}
 }
 
 // addRecord returns false for a record that the producer has repeated. Its bytes are then the same.
@@ -110,9 +121,15 @@ func (s *transactionSequencer) releaseSnapshot() {
 	}
 }
 
+var errNoNotification = errors.New("no notification announces")
+
 // newNotificationError takes a subject that ends in a relative pronoun.
 func (s *transactionSequencer) newNotificationError(subject string) error {
-	return fmt.Errorf("%s no notification announces, so capture cannot tell whether it has all rows; give the connector "+
-		"snapshot.mode=initial, notification.enabled.channels=sink and notification.sink.topic.name=%s%s",
-		subject, s.log.topic.name, snapshotRemedy)
+	return fmt.Errorf("%s %w, so capture cannot tell whether it has all rows; %s",
+		subject, errNoNotification, s.describeNotificationSettings())
+}
+
+func (s *transactionSequencer) describeNotificationSettings() string {
+	return "give the connector snapshot.mode=initial, notification.enabled.channels=sink and notification.sink.topic.name=" +
+		s.log.topic.name + snapshotRemedy
 }

@@ -27,6 +27,11 @@ func newEnd(logPosition uint64) change {
 
 // runSequencer returns "commit" at the first unit, or else why there is none.
 func runSequencer(saved sourcePositions, newest *manifest, logChanges, tableChanges []change) string {
+	return runEditedSequencer(saved, newest, logChanges, tableChanges, func(*transactionSequencer) {})
+}
+
+// runEditedSequencer calls edit for the sequencer of each attempt.
+func runEditedSequencer(saved sourcePositions, newest *manifest, logChanges, tableChanges []change, edit func(*transactionSequencer)) string {
 	newTopic := func(name string, changes []change) *topic {
 		t := &topic{name: name}
 		t.addPartition(position{})
@@ -41,11 +46,14 @@ func runSequencer(saved sourcePositions, newest *manifest, logChanges, tableChan
 	s := newTransactionSequencer([]*topic{newTopic("devices", tableChanges)}, log, &topic{}, saved, newest)
 	defer s.releaseSnapshot()
 	s.scan.endOffset = log.endOffset
+	edit(s)
 	for {
 		switch s.getNextStep().kind {
 		case applyStep:
 		case commitStep:
 			return "commit"
+		case restartStep:
+			return runEditedSequencer(saved, &s.scan.newest, logChanges, tableChanges, edit)
 		default:
 			return s.describeWait()
 		}
@@ -107,13 +115,15 @@ func TestConnectorThatLostItsOffsetsAndTookNoSnapshotIsRefused(t *testing.T) {
 
 func TestConnectorWithoutNotificationsIsRefused(t *testing.T) {
 	const refusal = "^stopped: .*notification.sink.topic.name=shop.transaction"
+	// The records may still arrive.
+	const incomplete = "^waiting for the last row .*notification.sink.topic.name=shop.transaction"
 	log := []change{newEnd(200)}
-	require.Regexp(t, refusal, runSequencer(sourcePositions{}, nil, log, nil))
-	require.Regexp(t, refusal, runSequencer(sourcePositions{}, nil, []change{{kind: resumeKind}, log[0]}, nil))
+	require.Regexp(t, incomplete, runSequencer(sourcePositions{}, nil, log, nil))
+	require.Regexp(t, refusal, runSequencer(sourcePositions{}, nil, []change{{kind: resumeKind, readTime: 1}, log[0]}, nil))
 
 	saved := sourcePositions{Applied: 50, AppliedID: "50", Snapshot: 40}
 	require.Equal(t, "commit", runSequencer(saved, nil, log, nil))
-	for _, logPosition := range []uint64{30, snapshotPosition} {
-		require.Regexp(t, refusal, runSequencer(saved, nil, log, []change{newSnapshotRecord(1, logPosition, snapshotTime)}))
+	for logPosition, expected := range map[uint64]string{30: refusal, snapshotPosition: incomplete} {
+		require.Regexp(t, expected, runSequencer(saved, nil, log, []change{newSnapshotRecord(1, logPosition, snapshotTime)}))
 	}
 }

@@ -135,6 +135,7 @@ func (a *attempt) addPartitions(t *topic, listed listedTopic) error {
 		}
 		t.id = listed.id
 		t.addPartition(position{offset: startOffset, leaderEpoch: -1})
+		t.partitions[index].hasLostRecords = startOffset > 0
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package kafka
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"maps"
@@ -22,6 +23,8 @@ type sourcePositions struct {
 	Snapshot          uint64 `json:"snapshot,omitzero"`
 	SnapshotStartTime int64  `json:"snapshot_start_time,omitzero"`
 	SnapshotEndTime   int64  `json:"snapshot_end_time,omitzero"`
+	// HasNotifications is set once the connector has announced a snapshot, or a start without one.
+	HasNotifications bool `json:"has_notifications,omitzero"`
 	// Unended has, in order, the id of each transaction whose BEGIN has been consumed, and not its END.
 	Unended []string `json:"unended,omitzero"`
 	// ColumnsByTopic has the columns of the last row of each table whose mapping selects all.
@@ -53,8 +56,8 @@ type transactionSequencer struct {
 	runStartTime int64
 	// isInterrupted is true if the connector has started again within a transaction of positions.Unended.
 	isInterrupted bool
-	// renumberedIDs has those of positions.Unended whose BEGIN the connector has repeated since it last started.
-	renumberedIDs []string
+	// repeatTimeByID has the sendTime of each BEGIN of positions.Unended that the connector has repeated since it last started.
+	repeatTimeByID map[string]int64
 	// isResuming is true from the connector's start to its first BEGIN. resumed is that transaction, if it was new.
 	isResuming bool
 	resumed    resumedTransaction
@@ -81,12 +84,13 @@ func newTransactionSequencer(
 ) *transactionSequencer {
 	s := &transactionSequencer{tables: tables, log: log, messages: messages, positions: saved}
 	s.scan.endOffset = log.consumed.offset
-	if newest != nil && newest.offset >= log.consumed.offset {
-		s.positions = sourcePositions{SnapshotStartTime: newest.startTime, SnapshotEndTime: newest.endTime}
+	if newest != nil && (newest.offset >= log.consumed.offset || newest.isUnannounced && saved.Applied <= newest.recordPosition) {
+		s.positions = sourcePositions{SnapshotStartTime: newest.startTime, SnapshotEndTime: newest.endTime, HasNotifications: !newest.isUnannounced}
 		s.snapshot = &snapshotProgress{manifest: *newest, minPosition: saved.Applied, takenCounts: make([]int, len(tables))}
+		s.snapshot.rowCounts, s.snapshot.position = slices.Clone(newest.rowCounts), newest.recordPosition
 		s.rowCountByName = map[string]int{}
 		s.consistentTime = time.UnixMilli(newest.endTime).Add(snapshotMargin)
-		s.scan.endOffset = newest.offset + 1
+		s.scan.endOffset = max(s.scan.endOffset, newest.offset+1)
 	}
 	s.scan.newest.startTime = s.positions.SnapshotStartTime
 	s.isInterrupted = len(s.positions.Unended) > 0
@@ -111,6 +115,10 @@ func (s *transactionSequencer) getNextStep() step {
 	if hasStarted := s.scan.newest.rowCounts != nil; hasStarted || s.scan.endOffset < s.failureLogEnd {
 		return step{kind: waitStep}
 	}
+	if unannounced, isUnannounced := errors.AsType[*unannouncedError](s.failure); isUnannounced {
+		s.scan.newest = unannounced.newManifest(len(s.tables))
+		return step{kind: restartStep}
+	}
 	return step{kind: stopStep, err: s.failure}
 }
 
@@ -128,7 +136,11 @@ func (s *transactionSequencer) advance() step {
 	}
 	if end != nil && s.positions.Applied == 0 {
 		if s.snapshot == nil {
-			return step{kind: stopStep, err: s.newNotificationError(s.log.describeHead() + " may follow a snapshot that")}
+			err := s.newNotificationError(s.log.describeHead() + " may follow a snapshot that")
+			if !s.positions.HasNotifications {
+				err = &unannouncedError{error: err}
+			}
+			return step{kind: stopStep, err: err}
 		}
 		s.locateSnapshot(end)
 	}
@@ -140,6 +152,11 @@ func (s *transactionSequencer) advance() step {
 	// What the connector wrote before it last started is below a barrier that follows the next END.
 	if end == nil || s.log.endOffset < end.next.offset || findUnknownHead(s.tables) != nil {
 		return step{kind: waitStep}
+	}
+	if s.snapshot != nil && s.snapshot.isUnannounced {
+		if err := s.checkUnannouncedSnapshot(end); err != nil {
+			return step{kind: stopStep, err: err}
+		}
 	}
 	if s.snapshot != nil && s.snapshot.findIncompleteTable() >= 0 {
 		return step{kind: waitStep}
@@ -170,6 +187,8 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 		switch {
 		case head.kind == independentKind:
 			return nil, step{kind: applyStep, change: s.log.pop()}
+		case head.kind == endKind && s.snapshot != nil && head.logPosition <= s.snapshot.recordPosition:
+			s.positions.Unended = nil
 		case head.kind == endKind && !s.isRepeatedEnd(head):
 			return head, step{kind: waitStep}
 		case head.kind == endKind:
@@ -178,8 +197,9 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 			return nil, step{kind: waitStep}
 		case head.kind == resumeKind && head.readTime != s.runStartTime:
 			s.runStartTime = head.readTime
+			s.positions.HasNotifications = true
 			s.isInterrupted = len(s.positions.Unended) > 0
-			s.renumberedIDs = nil
+			s.repeatTimeByID = nil
 			s.isResuming = true
 		case head.scan != nil && s.snapshot != nil:
 			s.rowCountByName[head.scan.tableName] = head.scan.rowCount
@@ -187,7 +207,7 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 		case slices.Contains(s.positions.Unended, head.transactionID):
 			s.isResuming = false
 			s.isInterrupted = true
-			s.renumberedIDs = append(s.renumberedIDs, head.transactionID)
+			s.repeatTimeByID = cloneWithEntry(s.repeatTimeByID, head.transactionID, head.sendTime)
 		default:
 			if s.isResuming {
 				s.resumed = resumedTransaction{id: head.transactionID, followsLostEnd: len(s.positions.Unended) > 0}
@@ -285,8 +305,8 @@ func (s *transactionSequencer) isObsolete(head, end *change) (bool, error) {
 }
 
 func (s *transactionSequencer) newLostOffsetsError() error {
-	return fmt.Errorf("the connector has started without offsets and without a snapshot, so the commits after "+
-		"position %d may be lost; set snapshot.mode=initial%s", s.positions.Applied, snapshotRemedy)
+	return fmt.Errorf("the connector has started without offsets and without a snapshot that it has announced, so the commits after "+
+		"position %d may be lost; %s", s.positions.Applied, s.describeNotificationSettings())
 }
 
 // openTransactions gives the assembler the transaction of end, after the earlier ones whose END was lost.
@@ -307,8 +327,10 @@ func (s *transactionSequencer) openTransactions(end *change) {
 		s.assembler.addTransaction(lost, len(s.tables))
 	}
 	ended := &openTransaction{id: end.transactionID, changeCounts: end.changeCounts}
-	if slices.Contains(s.renumberedIDs, ended.id) {
+	if repeatTime, isRepeated := s.repeatTimeByID[ended.id]; isRepeated && s.positions.HasNotifications {
 		ended.numberingTime = s.runStartTime
+	} else if isRepeated {
+		ended.numberingTime, ended.isNumberedBySendTime = repeatTime, true
 	} else if s.isInterrupted && s.lastBegin.transactionID == ended.id && s.lastBegin.logPosition < s.positions.Applied {
 		ended.overlapPosition = s.positions.Applied
 	}
@@ -317,7 +339,7 @@ func (s *transactionSequencer) openTransactions(end *change) {
 	if s.isInterrupted = len(laterIDs) > 0; s.isInterrupted {
 		s.positions.Unended = laterIDs
 	} else {
-		s.renumberedIDs = nil
+		s.repeatTimeByID = nil
 	}
 	s.isReading = true
 }
@@ -461,6 +483,8 @@ func (s *transactionSequencer) describeWait() string {
 		return "waiting for the first transaction after the connector's snapshot in topic " + s.log.topic.name
 	case s.snapshot != nil && unknown != nil:
 		return "reading the connector's snapshot: " + describeBacklog(unknown)
+	case s.snapshot != nil && s.snapshot.isUnannounced && s.snapshot.findIncompleteTable() >= 0:
+		return s.describeUnannouncedWait(s.tables[s.snapshot.findIncompleteTable()])
 	case s.snapshot != nil && s.snapshot.findIncompleteTable() >= 0:
 		index := s.snapshot.findIncompleteTable()
 		return fmt.Sprintf("waiting for the connector's snapshot, of which topic %s has %d of %d rows; if compaction or "+
