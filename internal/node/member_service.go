@@ -173,11 +173,10 @@ func (n *Node) checkCallerIsMember(callerName string) error {
 	return nil
 }
 
-// checkNodeCertificate refuses the certificate of a removed node, whatever name its caller states. The reason is that
-// of checkCallerIsMember.
+// checkNodeCertificate refuses the certificate of a removed outbox node or coordinator, whatever name its caller states.
+// The reason is that of checkCallerIsMember. A removed gateway serves until it is stopped, so it is not refused.
 func (n *Node) checkNodeCertificate(name string) error {
-	members := n.GetMembers()
-	if members.IsRemovedMember(name) || members.IsRemovedGateway(name) && members.FindNode(name).Name == "" {
+	if n.GetMembers().IsRemovedMember(name) {
 		return apierror.New(apierror.NotLeader, "node %q was removed from the cluster, and its certificate is refused until `genpin member add` adds it again", name)
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
+	"github.com/bilmora/genpin/internal/cluster"
 	"github.com/bilmora/genpin/internal/membership"
 	"github.com/bilmora/genpin/internal/membership/membershippb"
 	"github.com/bilmora/genpin/internal/security"
@@ -30,7 +31,7 @@ func TestCertificateOfARemovedNodeIsRefusedUntilItIsAddedAgain(t *testing.T) {
 	t.Parallel()
 	simulation.Run(t, simulation.Options{UsesTLS: true}, func(c *simulation.Cluster) {
 		time.Sleep(time.Second)
-		for _, name := range []string{"coordinator-2", "outbox-2", "gateway-1"} {
+		for _, name := range []string{"coordinator-2", "outbox-2"} {
 			connection := dialWithCertificate(c, name, "gateway-0")
 			service := membershippb.NewMembershipServiceClient(connection)
 			fetchClusterFile := func(ctx context.Context) error {
@@ -53,6 +54,22 @@ func TestCertificateOfARemovedNodeIsRefusedUntilItIsAddedAgain(t *testing.T) {
 			c.WaitUntilServing(name)
 			require.NoError(c.T, connection.Close())
 		}
+	})
+}
+
+// K1931. The manual stops a replaced gateway only after its successor has started.
+func TestReplacedGatewayServesUntilItIsStopped(t *testing.T) {
+	t.Parallel()
+	simulation.Run(t, simulation.Options{UsesTLS: true}, func(c *simulation.Cluster) {
+		c.Kill("gateway-1")
+		time.Sleep(time.Second)
+		successor := c.AddNode(cluster.Node{Name: "successor", Role: cluster.RoleGateway})
+		c.RunMemberCommand("replace gateway-0 successor --no-wait --address " + successor.Address)
+		time.Sleep(3 * time.Second)
+		_, err := c.Client.ExtendSchema(c.T.Context(), newColumnAddition("added", "column"))
+		require.NoError(c.T, err)
+		_, err = readAtGateway(c, c.Config.FindNode("gateway-0"), 0)
+		require.NoError(c.T, err)
 	})
 }
 
