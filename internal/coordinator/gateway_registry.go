@@ -8,10 +8,13 @@ import (
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 )
 
-// confirmStream has the id and the confirmed_id of the latest request of one Confirm call.
+// confirmStream has the fields of the latest request of one Confirm call.
 type confirmStream struct {
-	gateway                string
-	requestID, confirmedID atomic.Uint64
+	gateway string
+	// highestID is the highest request id of all calls of the gateway's process, including ended ones. A loop with a relay
+	// has two calls, so the confirmedID of one may come from an answer on the other.
+	highestID   *atomic.Uint64
+	confirmedID atomic.Uint64
 	// retentionWindow and grantWindow are the gateway's settings, in nanoseconds.
 	retentionWindow, grantWindow atomic.Uint64
 	// loopBit and loopMask are the request's fields.
@@ -20,17 +23,29 @@ type confirmStream struct {
 	isActive atomic.Bool
 }
 
+type gatewayProcess struct {
+	gateway     string
+	incarnation uint64
+}
+
 // gatewayRegistry is the set of open Confirm calls. The zero value is ready for use.
 type gatewayRegistry struct {
 	streams sync.Map
+	// highestIDs has the confirmStream.highestID of each gatewayProcess.
+	highestIDs sync.Map
 	// endTimes has the time.Duration at which the latest call of each gateway ended.
 	endTimes sync.Map
 	// silentCheckCount is the number of handover checks since the latest request of any gateway.
 	silentCheckCount atomic.Int64
 }
 
-func (r *gatewayRegistry) addStream(gateway string) *confirmStream {
-	stream := &confirmStream{gateway: gateway}
+// addStream registers a call. incarnation is 0 for a release without relays, whose calls are independent.
+func (r *gatewayRegistry) addStream(gateway string, incarnation uint64) *confirmStream {
+	stream := &confirmStream{gateway: gateway, highestID: new(atomic.Uint64)}
+	if incarnation != 0 {
+		shared, _ := r.highestIDs.LoadOrStore(gatewayProcess{gateway, incarnation}, stream.highestID)
+		stream.highestID = shared.(*atomic.Uint64)
+	}
 	r.streams.Store(stream, nil)
 	return stream
 }
@@ -39,7 +54,9 @@ func (r *gatewayRegistry) addStream(gateway string) *confirmStream {
 func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1.ConfirmRequest) {
 	stream.loopBit.Store(request.LoopBit)
 	stream.loopMask.Store(request.LoopMask)
-	stream.requestID.Store(request.Id)
+	for highestID := stream.highestID.Load(); highestID < request.Id; highestID = stream.highestID.Load() {
+		stream.highestID.CompareAndSwap(highestID, request.Id)
+	}
 	stream.confirmedID.Store(request.ConfirmedId)
 	stream.retentionWindow.Store(request.RetentionWindowNs)
 	stream.grantWindow.Store(request.GrantWindowNs)

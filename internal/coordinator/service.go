@@ -45,7 +45,7 @@ func (c *coordinator) Confirm(stream genpinv1.CoordinatorService_ConfirmServer) 
 	if request.MayRelay && c.canRelay() {
 		return c.relayConfirm(request, stream)
 	}
-	gateway := c.gateways.addStream(cmp.Or(request.RelayedGateway, node.GetCallerName(stream.Context())))
+	gateway := c.gateways.addStream(cmp.Or(request.RelayedGateway, node.GetCallerName(stream.Context())), request.Incarnation)
 	defer func() { c.gateways.removeStream(gateway, c.getTime()) }()
 	for {
 		c.gateways.recordRequest(gateway, request)

@@ -60,7 +60,7 @@ type announcementCheck struct {
 	window                          time.Duration
 	grants                          map[string]time.Duration
 	leadershipTime, declarationTime time.Duration
-	// lastIDs has each call's latest request as of the first check that saw one. The answers to later requests have the sources.
+	// lastIDs has each call's highestID as of the first check that saw one. The answers to higher ids have the sources.
 	lastIDs map[*confirmStream]uint64
 }
 
@@ -91,8 +91,8 @@ func (a *announcementCheck) isComplete(registry *gatewayRegistry, configured []m
 	for key := range registry.streams.Range {
 		stream := key.(*confirmStream)
 		contactTimes[stream.gateway] = a.leadershipTime
-		requestID, confirmedID := stream.requestID.Load(), stream.confirmedID.Load()
-		a.lastIDs[stream] = cmp.Or(a.lastIDs[stream], requestID)
+		highestID, confirmedID := stream.highestID.Load(), stream.confirmedID.Load()
+		a.lastIDs[stream] = cmp.Or(a.lastIDs[stream], highestID)
 		if lastID := a.lastIDs[stream]; lastID != 0 && confirmedID > lastID {
 			loops := loopsByGateway[stream.gateway]
 			loopsByGateway[stream.gateway] = confirmedLoops{

@@ -20,7 +20,7 @@ func newAnnouncementCheck(leadershipTime time.Duration) *announcementCheck {
 func TestAnnouncementWaitsForALaterConfirmationOfEachLoop(t *testing.T) {
 	var gateways gatewayRegistry
 	check := newAnnouncementCheck(0)
-	streams := []*confirmStream{gateways.addStream("gateway"), gateways.addStream("gateway")}
+	streams := []*confirmStream{gateways.addStream("gateway", 0), gateways.addStream("gateway", 0)}
 	require.False(t, check.isComplete(&gateways, nil, time.Minute))
 	for _, stream := range streams {
 		for _, id := range []uint64{10, 11} {
@@ -43,7 +43,7 @@ func TestAnnouncementOutlastsTheGrantWindowOfASilentGateway(t *testing.T) {
 	}
 	var gateways gatewayRegistry
 	requireExpiry(newAnnouncementCheck(contactTime), &gateways, contactTime)
-	stream := gateways.addStream("unlisted")
+	stream := gateways.addStream("unlisted", 0)
 	requireExpiry(newAnnouncementCheck(0), &gateways, time.Minute)
 	gateways.removeStream(stream, contactTime)
 	requireExpiry(newAnnouncementCheck(0), &gateways, contactTime)
@@ -53,18 +53,43 @@ func TestAnnouncementWaitsForALoopWhoseCallHasEnded(t *testing.T) {
 	var gateways gatewayRegistry
 	check := newAnnouncementCheck(0)
 	confirmLoop := func(loopBit uint64) (isComplete bool) {
-		stream := gateways.addStream("gateway")
+		stream := gateways.addStream("gateway", 0)
 		for id := uint64(10); id <= 12; id++ {
 			gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: id, ConfirmedId: id - 1, LoopBit: loopBit, LoopMask: 0b111})
 			isComplete = check.isComplete(&gateways, nil, time.Minute)
 		}
 		return isComplete
 	}
-	gateways.removeStream(gateways.addStream("gateway"), time.Minute)
+	gateways.removeStream(gateways.addStream("gateway", 0), time.Minute)
 	require.False(t, confirmLoop(0b001))
 	require.False(t, confirmLoop(0b010))
 	require.False(t, confirmLoop(0b010))
 	require.True(t, confirmLoop(0b100))
+}
+
+// K1930
+func TestAnnouncementWaitsForAnIDAboveThoseOfAnEndedCall(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		var gateways gatewayRegistry
+		incarnation := uint64(1)
+		fastCall := gateways.addStream("gateway", incarnation)
+		gateways.recordRequest(fastCall, &genpinv1.ConfirmRequest{Id: 100})
+		gateways.removeStream(fastCall, time.Minute)
+		if isRestarted {
+			incarnation++
+		}
+		slowCalls := []*confirmStream{gateways.addStream("gateway", incarnation), gateways.addStream("gateway", incarnation)}
+		check := newAnnouncementCheck(0)
+		confirm := func(id uint64) (isComplete bool) {
+			for _, stream := range slowCalls {
+				gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: id + 1, ConfirmedId: id})
+			}
+			return check.isComplete(&gateways, nil, time.Minute)
+		}
+		require.False(t, confirm(50))
+		require.Equal(t, isRestarted, confirm(100))
+		require.True(t, confirm(101))
+	}
 }
 
 func TestAnnouncementOutlastsTheGrantsOfEarlierLeaders(t *testing.T) {

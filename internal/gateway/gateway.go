@@ -108,7 +108,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 
 	options := loop.Options{
 		GetMembers: n.GetMembers, Timing: n.Timing, Site: n.Spec.Site,
-		Identity:            confirmation.Loop{Set: new(confirmation.LoopSet)},
+		Identity:            confirmation.Loop{Set: &confirmation.LoopSet{Incarnation: uint64(time.Now().UnixNano())}},
 		Config:              n.Config,
 		Cache:               documents,
 		History:             history,

@@ -63,6 +63,19 @@ func TestGatewayThatIsCutFromTheLeaderServesDefaultReads(t *testing.T) {
 	})
 }
 
+// K1930. The first slow answer ends the relay, whose confirmations the requests in transit still name.
+func TestDeclarationWaitsForAGatewayWhoseRelayHasEnded(t *testing.T) {
+	runWithThreeGateways(t, func(c *simulation.Cluster) {
+		time.Sleep(time.Second)
+		leader := waitForGroupLeader(c, "coordinator", "", simulation.RecoveryTimeout).name
+		c.SetRoundTrip([]string{leader}, []string{"gateway-2"}, 1800*time.Millisecond)
+		time.Sleep(2100 * time.Millisecond)
+		declareSource(c, "source", simulation.RecoveryTimeout)
+		_, err := readAtGateway(c, c.Config.FindNode("gateway-2"), time.Hour)
+		require.Error(c.T, err)
+	})
+}
+
 func TestAuditWithRelayedConfirmations(t *testing.T) {
 	runWithThreeGateways(t, func(c *simulation.Cluster) {
 		c.Audit(func() {

@@ -605,8 +605,10 @@ type ConfirmRequest struct {
 	MayRelay bool `protobuf:"varint,8,opt,name=may_relay,json=mayRelay,proto3" json:"may_relay,omitempty"`
 	// The gateway whose request a follower relays.
 	RelayedGateway string `protobuf:"bytes,9,opt,name=relayed_gateway,json=relayedGateway,proto3" json:"relayed_gateway,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Tells a gateway's processes apart. The ids of all calls of one process come from one clock. Release d64f3d93 sends none.
+	Incarnation   uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfirmRequest) Reset() {
@@ -700,6 +702,13 @@ func (x *ConfirmRequest) GetRelayedGateway() string {
 		return x.RelayedGateway
 	}
 	return ""
+}
+
+func (x *ConfirmRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type ConfirmResponse struct {
@@ -1559,7 +1568,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12\x1f\n" +
 	"\vsplit_count\x18\n" +
 	" \x01(\rR\n" +
-	"splitCount\"\xb8\x02\n" +
+	"splitCount\"\xda\x02\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1570,7 +1579,9 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\bloop_bit\x18\x06 \x01(\x04R\aloopBit\x12\x1b\n" +
 	"\tloop_mask\x18\a \x01(\x04R\bloopMask\x12\x1b\n" +
 	"\tmay_relay\x18\b \x01(\bR\bmayRelay\x12'\n" +
-	"\x0frelayed_gateway\x18\t \x01(\tR\x0erelayedGateway\"\x9b\x04\n" +
+	"\x0frelayed_gateway\x18\t \x01(\tR\x0erelayedGateway\x12 \n" +
+	"\vincarnation\x18\n" +
+	" \x01(\x04R\vincarnation\"\x9b\x04\n" +
 	"\x0fConfirmResponse\x12\x1b\n" +
 	"\tmember_id\x18( \x01(\rR\bmemberId\x12\x16\n" +
 	"\x06voters\x18) \x01(\x04R\x06voters\x12.\n" +

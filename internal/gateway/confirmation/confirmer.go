@@ -241,6 +241,7 @@ func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestGrantWindowNs, uint64(c.grantWindow))
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestLoopBit, c.loop.getBit())
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestLoopMask, c.loop.Set.mask.Load())
+	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestIncarnation, c.loop.Set.Incarnation)
 	if c.needsHead {
 		c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestNeedsHead, 1)
 		c.needsHead = false

@@ -17,6 +17,7 @@ const (
 	ConfirmRequestLoopBit                  = 6
 	ConfirmRequestLoopMask                 = 7
 	ConfirmRequestMayRelay                 = 8
+	ConfirmRequestIncarnation              = 10
 	ContextRequestBatchRequests            = 1
 	ContextRequestID                       = 1
 	ContextRequestRequest                  = 3
