@@ -82,7 +82,9 @@ func TestServiceResumesUnaidedWhenTheOthersReboot(t *testing.T) {
 			c.Start(name)
 			c.WaitUntilServing(name)
 		}
-		c.waitForEveryGroup("1", "the voters have changed", 2)
+		// Each restart has logged the demotion again, so only the list of voters shows the promotion.
+		c.waitForLogLines("outbox-1", ` voters="[outbox-0 outbox-1 outbox-2]"`, c.Config.Outbox.PartitionCount+2)
+		c.waitForLogLines("coordinator-1", ` voters="[coordinator-0 coordinator-1 coordinator-2]"`, 1)
 		c.requireService()
 		c.kill("outbox-2", "coordinator-2")
 		c.requireService()
