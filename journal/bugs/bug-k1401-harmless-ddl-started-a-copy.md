@@ -12,4 +12,4 @@ A tester (a model) found them. Beside one open transaction, the copy waited, and
 The checkpoint's format is unchanged. Each alternative counts only if it gives the saved hash, so a wrong guess costs a copy. The definition of earlier releases is one of them, so an upgrade copies nothing.
 A downgrade copies a table with such a vector.
 
-**Test:** `TestDDLThatKeepsKeysAndRowsCausesNoCopy`. The reproduction still fails, for its fourth statement alone.
+**Test:** `TestDDLThatKeepsKeysAndRowsCausesNoCopy`. The script in `test/knownissues` has the fourth statement, and is expected to fail.

@@ -19,7 +19,7 @@ A tester (a model) found K1721 with the real connector. K1090 and K1350 came fro
 
 ## What leaves no trace
 
-K1783 is what remains with the documented settings: the third to fifth of these. `TestChangeOfWhatNoHeartbeatHasListedStopsCapture` is expected to fail.
+The fourth and fifth of these were [fixed later](bug-k1783-ddl-that-only-records-show.md). `open_bugs_test.go` has a test of the first, which is expected to fail.
 
 - **A clock that is ahead (K1350).** Let the database's clock be ahead by L, and the connector be behind by D ≥ L. A commit at time T then has the time T + L, and reaches Kafka at T + D.
   So does a commit at T + L by a right clock, with a delay of D − L. The records are the same, and only in the second case is the staleness right. Capture subtracts the largest lead that it has seen, so the error is at most
