@@ -65,6 +65,18 @@ An ordinary client wrote and read throughout, and lost no read. In an earlier ru
 | walk-predicate-on-lists | 0.06 | 0.74 | 460 | 261 | 39 |
 | walk-predicate-values | 0.01 | 0.06 | 767 | 69 | 21 |
 
+## The main read
+
+CPU of the gateway and the hosts for each read of features, a walk of two hops and a filtered search, in µs. Three alternating runs of 64,000 reads on 4 cores, before and after all of these fixes:
+
+| Read | Before | After |
+|---|--:|--:|
+| Packed features, vector search | 60, 60, 63 | 58, 59, 59 |
+| Named features, vector search | 65, 67, 60 | 61, 64, 63 |
+| Packed features, keyword search | 133, 145, 127 | 131, 151, 143 |
+
+The ranges overlap or favour the fixes. The keyword search may have become 5% slower.
+
 ## What remains
 
 - A caller with fewer than 512 unanswered reads, or with many connections, starts no spare loop. Each of its reads can take the main loop about a millisecond.

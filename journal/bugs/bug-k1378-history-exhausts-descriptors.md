@@ -19,9 +19,10 @@ A segment is closed for good before its file is removed, so a late read starts a
 
 **Tests.** `TestOpenFilesDoNotGrowWithTheHistory` and `TestDiskEngineWithOneCachedFile`. The tester's script, with a limit of 2,048, then had at most 1,060 open files.
 
-## K1911: concurrent reads held files beyond the cache
+## K1911, K1951: concurrent reads held files beyond the cache
 
 **Found by** a tester (a model) of this fix. With a limit of 1,024 descriptors and 1,500 segments, 64 readers of a snapshot ended both replicas within 0.4 s: a commit could not open its segment.
+Another tester showed that a host with 128 shards and 2,000 segments could not start (K1951). That script passes with this fix too.
 
 **Cause.** The bound of 128 files was for each read, and a host runs up to 2,048 reads.
 

@@ -1,4 +1,4 @@
-# K1379 to K1382, K1390, K1850 to K1854, K1910, K1912: one caller's reads stalled or ended nodes
+# K1379 to K1382, K1390, K1850 to K1854, K1910, K1912, K1950: one caller's reads stalled or ended nodes
 
 [The cost of a read](../read-limits.md) has the design and the figures. No bug here lost data or gave a wrong answer. The testers are models.
 
@@ -16,6 +16,9 @@
 | K1854 | The same | With TLS, anyone could open connections until a node had no memory or descriptors | Nothing bounded them | A port keeps 4,096 without credentials, and closes the oldest | `TestConnectionsWithoutCredentialsAreBoundedAndDisplaceNoOthers` |
 | K1910 | A tester of these fixes | Four threads that canceled each search after 40 ms failed 208 of another client's 1,900 keyword searches | A cancellation freed the gateway's permit, but the host ran on until the timeout | The next message to a host names the batches for which nobody waits | `TestNextMessageCancelsABatchWhoseSearchesHaveAllEnded`, `TestSearchesEndAtTheirTimeoutOrCancellation` |
 | K1912 | The same | 400 searches of 108 KB of decomposed Vietnamese raised another client's median from 1.2 to 260 ms | The fix of K1380 ranked in the main loop, and counted 8 ns for a byte that takes 80 | Only a large read ranks in its loop | `TestMainLoopRanksNoOwnDocument` |
+| K1950 | Another tester of these fixes | A search with an answer of 96 KB failed with `LIMIT_EXCEEDED` | The fix of K1390 failed once the best k own documents so far had 64 MiB, although later ones displaced them | The worst of them lose their bodies, and the read fails only if one of those is in the answer | `TestOwnDocumentsExceedTheResponseLimitOnlyIfTheyAreInTheAnswer` |
+
+K1950 remains for a hybrid search whose fusion selects an own document that follows 64 MiB of others in one ranking.
 
 K1912 was a regression, and was never released. After its fix the tester's script has a median of 1.1 ms and a maximum of 28 ms.
 After the fix of K1910 its script fails no read, and a host uses 0.3 s of CPU after the last cancellation instead of 22 s.

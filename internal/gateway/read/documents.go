@@ -265,7 +265,9 @@ func (r *Read) addSearchResult(ranking int, result []byte) *apierror.Error {
 	}
 	// With own documents, the ranks are known only in Complete.
 	if r.isHybrid() && d.own == nil {
-		r.combineRankings([rankingCount][]rankedDocument{})
+		if err := r.combineRankings([rankingCount][]rankedDocument{}); err != nil {
+			return err
+		}
 	}
 	needsBodies := !r.documentQuery.OmitText || slices.ContainsFunc(d.hits, func(found hit) bool { return len(found.stored) == 0 })
 	if needsBodies {

@@ -57,15 +57,17 @@ func (b *bestDocuments) addCandidate(candidate rankedDocument, k int) {
 	if len(b.candidates) < 2*k && b.byteCount <= limits.MaxResponseBytes {
 		return
 	}
+	slices.SortFunc(b.candidates, compareCandidates)
 	if b.isTrimmed = len(b.candidates) >= k; b.isTrimmed {
-		slices.SortFunc(b.candidates, compareCandidates)
 		for _, dropped := range b.candidates[k:] {
 			b.byteCount -= len(dropped.entry.Body)
 		}
 		b.candidates = slices.Delete(b.candidates, k, len(b.candidates))
 	}
-	if b.byteCount > limits.MaxResponseBytes {
-		*b = bestDocuments{err: errResponseTooLarge}
+	// No response has room for these candidates beside the better ones, but later documents may displace them.
+	for index := len(b.candidates) - 1; b.byteCount > limits.MaxResponseBytes; index-- {
+		b.byteCount -= len(b.candidates[index].entry.Body)
+		b.candidates[index].entry.Body = nil
 	}
 }
 
@@ -253,7 +255,9 @@ func (r *Read) rankOwnDocuments() *apierror.Error {
 		d.invalidCount += ranker.invalidCount
 		d.missingVectorCount += ranker.missingVectorCount
 	}
-	r.combineRankings(rankings)
+	if err := r.combineRankings(rankings); err != nil {
+		return err
+	}
 	d.own = nil
 	d.bodyBytes = 0
 	for index := range d.entries {

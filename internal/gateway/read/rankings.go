@@ -74,11 +74,12 @@ func compareCandidates(a, b rankedDocument) int {
 	return 1
 }
 
-// combineRankings replaces the hits of the rankings by the answer's, given the own documents of each.
-func (r *Read) combineRankings(own [rankingCount][]rankedDocument) {
+// combineRankings replaces the hits of the rankings by the answer's, given the own documents of each. It fails if the
+// answer has an own document whose body bestDocuments has dropped.
+func (r *Read) combineRankings(own [rankingCount][]rankedDocument) *apierror.Error {
 	d := &r.documents
 	if !r.isHybrid() && len(own[vectorRanking])+len(own[keywordRanking]) == 0 {
-		return
+		return nil
 	}
 	selectBest := func(candidates []rankedDocument) []rankedDocument {
 		slices.SortFunc(candidates, compareCandidates)
@@ -103,9 +104,13 @@ func (r *Read) combineRankings(own [rankingCount][]rankedDocument) {
 	d.entries = d.entries[:0]
 	d.hits = d.hits[:0]
 	for _, document := range best {
+		if document.isOwn && document.entry.Body == nil {
+			return errResponseTooLarge
+		}
 		d.entries = append(d.entries, document.entry)
 		d.hits = append(d.hits, document.hit)
 	}
+	return nil
 }
 
 // fuseRankings returns each document of two concatenated rankings once, with the sum of its reciprocal ranks as its score.

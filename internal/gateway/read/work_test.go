@@ -354,6 +354,32 @@ func TestOwnerOfManyDocumentsIsSearchedInRoundsWithBoundedMemory(t *testing.T) {
 	}
 }
 
+// K1950
+func TestOwnDocumentsExceedTheResponseLimitOnlyIfTheyAreInTheAnswer(t *testing.T) {
+	const longCount, shortCount, longBytes = 40, 30, limits.MaxResponseBytes / 36
+	f := newOwnerStores(t)
+	for number := range longCount {
+		f.putOwnDocument(fmt.Sprint("call-", number), strings.Repeat("x", longBytes), float32(number), 1)
+	}
+	for number := range shortCount {
+		f.putOwnDocument(fmt.Sprint("note-", number), "short", float32(longCount+number), 1)
+	}
+	searchOwner := func(k uint32) *Read {
+		return f.runAttempt(&genpinv1.GetContextRequest{Documents: &genpinv1.DocumentQuery{OwnerId: "ann", Vector: []float32{1, 0}, K: k}}, math.MaxInt)
+	}
+	documents := f.completeRead(searchOwner(longCount)).Documents
+	require.Len(t, documents, longCount)
+	for rank, document := range documents[shortCount:] {
+		require.Equal(t, fmt.Sprint("call-", longCount-1-rank), document.Id)
+		require.Equal(t, longBytes, len(document.Text))
+	}
+
+	r := searchOwner(longCount + shortCount)
+	require.True(t, r.ApplyCachedSchema())
+	r.Complete()
+	require.Same(t, errResponseTooLarge, r.Err)
+}
+
 // K1853
 func TestExactSearchesAndThoseWithManyHitsOrLabelsAreHeavy(t *testing.T) {
 	f := newOwnerStores(t)
