@@ -36,10 +36,12 @@ func TestAnnouncementWaitsForALaterConfirmationOfEachLoop(t *testing.T) {
 
 func TestAnnouncementOutlastsTheGrantWindowOfASilentGateway(t *testing.T) {
 	const contactTime = 55 * time.Second
+	// One percent allows for the rates of the clocks.
+	const expectedWindow = testGrantWindow * 101 / 100
 	requireExpiry := func(check *announcementCheck, gateways *gatewayRegistry, startTime time.Duration) {
 		configured := []membership.Member{{Name: "gateway"}}
-		require.False(t, check.isComplete(gateways, configured, startTime+addClockTolerance(testGrantWindow)))
-		require.True(t, check.isComplete(gateways, configured, startTime+addClockTolerance(testGrantWindow)+1))
+		require.False(t, check.isComplete(gateways, configured, startTime+expectedWindow))
+		require.True(t, check.isComplete(gateways, configured, startTime+expectedWindow+1))
 	}
 	var gateways gatewayRegistry
 	requireExpiry(newAnnouncementCheck(contactTime), &gateways, contactTime)

@@ -45,6 +45,8 @@ type simulatedNode struct {
 	skipped memberSet
 	// constantVoters have been in the true electorate throughout the running recovery.
 	constantVoters memberSet
+	// committedVoterSets has the voters of each configuration that was the committed one during the running recovery.
+	committedVoterSets []memberSet
 	// sendDelaySteps delays every packet of this node.
 	sendDelaySteps int
 	// resumeStep ends a pause or a downtime.
@@ -340,7 +342,7 @@ func (s *simulation) startNode(n *simulatedNode) {
 	log.findChunkEnd = func(first, maxBytes uint64) uint64 { return min(findChunkEnd(first, maxBytes), first+chunkEntries) }
 	n.member, n.stateHashes = newMember(config, log), map[uint64]uint64{}
 	n.member.areChangesEnabled = true
-	n.constantVoters = s.getTrueElectorate()
+	n.constantVoters, n.committedVoterSets = s.getTrueElectorate(), []memberSet{s.committedConfiguration.voters}
 }
 
 func (s *simulation) runStep() {
@@ -574,15 +576,30 @@ func (s *simulation) observeConfiguration(m *member) {
 		s.committedConfiguration = applied
 		for _, n := range s.nodes {
 			n.constantVoters &= s.getTrueElectorate()
+			n.committedVoterSets = append(n.committedVoterSets, applied.voters)
 		}
 	}
 }
 
-// checkReporters fails if a voter has recovered without another, by what all logs together show, unless it has
-// fenced the other and every quorum has a serving peer.
+// isEveryQuorumFenced reports whether every majority of one of voterSets has a peer that reported to r as serving, in at
+// least its fence term. It uses none of the recovery's own rules, which it checks.
+func isEveryQuorumFenced(r *recovery, voterSets []memberSet) bool {
+	var fenced memberSet
+	for id, peerReport := range r.reports {
+		if r.fenceTerm != 0 && peerReport.isServing && peerReport.term >= r.fenceTerm {
+			fenced = fenced.addMember(id)
+		}
+	}
+	return slices.ContainsFunc(voterSets, func(voters memberSet) bool {
+		return 2*(voters&fenced).countMembers() >= voters.countMembers()
+	})
+}
+
+// checkReporters fails if a voter has recovered without another, by what all logs together show, unless the other was
+// silent and every quorum has a fenced, serving peer.
 func (s *simulation) checkReporters(n *simulatedNode, r *recovery) {
 	omitted := n.constantVoters.removeMember(n.id) &^ r.required &^ r.skipped
-	if r.fenceTerm != 0 && !r.isColdStart() {
+	if !r.isColdStart() && isEveryQuorumFenced(r, n.committedVoterSets) {
 		omitted &^= r.omitted
 	}
 	isExempt := s.hasSeveralHistories || !n.constantVoters.contains(n.id)
