@@ -37,6 +37,6 @@ These changes are not in the patch. Another model compared them with the origina
 | `debezium_texts_differ` (K1421) | None | It skips each type that the manual names, so it shows nothing about those |
 | `resumed_load_overwrites_live_write` (K1352) | Its setup declares the group `billing` before the load | The same assertion |
 | `previous_release_restores_increment_as_full_backup` (K1308) | Its setup waits for format version 5 | The same assertion |
-| `delayed_open_fences_own_capture` | It deletes each round's stream. Its next round is a new capture of the same table, which K1328's fix refuses while the former one's stream exists | The same assertion. Not checked by another model |
-| `postgres_engine_statement_timeout` | It starts `graph-1` and kills it, instead of never starting it. A new cluster now waits for every host of its file | The same assertion |
+| `delayed_open_fences_own_capture` | It deletes each round's stream. Its next round is a new capture of the same table, which K1328's fix refuses while the former one's stream exists | As strict: the deletion follows the round's verdict. It passes. With a new request id for each attempt and no `max_epoch`, all three rounds fail and the control passes |
+| `postgres_engine_statement_timeout` | It starts `graph-1` and kills it, instead of never starting it. A new cluster now waits for every host of its file | As strict. It passes. If the engine keeps the role's `statement_timeout`, both the backup and the restore of `graph-1` fail |
 | `replace_keeps_removed_document` (K1358) | None | It passes. It is the same bug as [K1151](bugs/bug-k1150-loads-and-replacements.md) |

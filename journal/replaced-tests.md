@@ -177,3 +177,23 @@ So the schedule can still fail on a starved machine, with an unknown outcome of 
 it refused that call, so it never had a witness, and answered `OUTBOX_UNAVAILABLE` instead of `HISTORY_MISMATCH`. A coordinator leader that knows its history names it in every call. The stand-in now also reports after the archive's refusal. No assertion, limit or product code changed.
 
 Another model approved the change, and found by reading that coordinators with empty disks are in the stand-in's former position. A set of one member with an old disk then refuses appends with `OUTBOX_UNAVAILABLE`, and wrongly says that no coordinator reaches it. That is open.
+
+## Review of the changes from `7423ba23` to `26897509`
+
+A model that wrote none of them read each change of an existing test. Those not listed follow a signature, or only add cases or assertions. It planted bugs only where the table says so.
+
+| Change | Verdict |
+|---|---|
+| `checkReporters` accepts a voter that is omitted behind a fence (K1872) | It was weaker than the new rule: it accepted a fence that had only begun. A recovery that did not wait for the fence passed the random simulations and the tests of omitted voters. It now checks the reported terms against the committed voters, and three of the simulations find that bug. Two more planted bugs fail both versions |
+| `TestAnnouncementOutlastsTheGrantWindowOfASilentGateway` | It took its expected time from the function under test, and passed without the 1% for clocks. It now has the number, and fails then |
+| The planted bug `K8-capture-staleness` | It no longer applied, which ended `scripts/plant-bugs`. It is repaired, and seed 1 finds it. The others apply. `scripts/plant-membership-bugs` found all four of its own |
+| Kafka capture's catalog and checkpoint tests | As strict. Three planted bugs in the check of the replica identity each fail a test. The test of a table that is filled and attached now runs against PostgreSQL. Reattaching an empty partition is now allowed (K1722), so that case has a row. The checkpoint must fit for 1,000 tables instead of 150 |
+| `TestConnectorWithoutNotificationsIsRefused` | Two cases now expect a wait that names the setting, instead of a stop. Neither may commit |
+| `TestLoadKeepsWhatIsWrittenWhileItWaits` | The same assertions. It first repeats an append without effect until the partition has a leader, because a one-off append to a killed leader may fail |
+| `DecodeSegment` in the format test and the erasure's search | As strict. The search gets every section of a segment |
+| `loseBucket` in `TestSecondClusterEndsWhenItLearnsOfTheFirst` and five more | The same assertions and limits. An upload in flight had left the location not empty, which is not the case that they test |
+| `TestStoppedShardIsNoSourceLag`, `TestServiceResumesUnaidedWhenTheOthersReboot` | The same assertions, after a more exact wait for the initial state |
+| `TestOwnerWithManyOrLargeDocuments` | The limit is gone (K1390), so it requires the right answer for the same data |
+| `TestCertificateOfARemovedNodeIsRefusedUntilItIsAddedAgain` | **Weaker, like the product:** it no longer covers gateways (K1931). `docs/security.md` says so |
+| The schedule `random` runs alone (K1970) | Its limits, workload and seeds are the same. **Its conditions are easier:** no other cluster of the package loads the disk. That the disk caused its failure is not proven |
+| 31 scripts left `test/knownissues`, and three statements left that of K1401 | Each id has a test, which names it or which its journal entry names. The reviewer did not undo those fixes |
