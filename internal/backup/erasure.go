@@ -6,8 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-
-	"github.com/bilmora/genpin/internal/cluster"
 )
 
 // erasedSeparator follows the random part of a backup's id, and precedes a generation: the backup has nothing that was
@@ -34,12 +32,16 @@ func (r *Repository) SetErasedGeneration(generation uint64) { r.erasedGeneration
 
 // FindUnerasedGeneration returns the newest generation of an object or a multipart upload that may have something that was
 // deleted or replaced at or before erasedGeneration, or 0. Two backups above the result remove all those objects, and
-// RemoveReplacedBackups those of the shard's ancestors, which count too. reached is the highest erasedGeneration for which
-// newest would be 0.
+// RemoveReplacedBackups those of the shard's ancestors, which count too. It is math.MaxUint64 if a descendant has such an
+// object, which only that descendant's backups remove. reached is the highest erasedGeneration for which newest would be 0.
 func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneration uint64) (newest, reached uint64, _ error) {
 	reached = math.MaxUint64
-	for splitCount := range r.shard.SplitCount + 1 {
-		owner := r.getRelative(cluster.GetShardID(r.shard).GetAncestor(splitCount))
+	relatives, err := r.listRelatives(ctx)
+	if err != nil {
+		return 0, 0, err
+	}
+	for _, id := range relatives {
+		owner := r.getRelative(id)
 		keys, err := owner.listKeysWithUploads(ctx)
 		if err != nil {
 			return 0, 0, err
@@ -48,6 +50,9 @@ func (r *Repository) FindUnerasedGeneration(ctx context.Context, erasedGeneratio
 			generation, isValid := owner.parseGeneration(key)
 			if !isValid {
 				continue
+			}
+			if id.SplitCount > r.shard.SplitCount {
+				generation = math.MaxUint64
 			}
 			reached = min(reached, owner.parseErasedGeneration(key))
 			if owner.parseErasedGeneration(key) < erasedGeneration {

@@ -19,7 +19,8 @@ import (
 //   - The empty object CLUSTER/STORE-splits/HISTORY/N exists before any backup of a shard with split count N does.
 //   - A backup of a shard is also one of every shard that it contains, because checkpoint.NewReader leaves out the other keys.
 //   - The backups of a shard are removed only once all its keys are in RetainedCount backups of its descendants, which
-//     the archive has reached.
+//     the archive has reached, and which are not older than the shard's own. A replica that has not divided the shard may
+//     have written later ones than its halves have, and the archive is trimmed to those.
 
 func (l *location) getSplitRecords(store genpinv1.Store) *location {
 	return l.narrow(fmt.Sprintf("%s/%s-splits/%016x/", l.clusterID, apierror.GetStoreName(store), l.historyID))
@@ -75,6 +76,24 @@ func (r *Repository) getRelative(id cluster.ShardID) *Repository {
 	return relative
 }
 
+// FindStoreSplitCount is FindSplitCount of the shard's store.
+func (r *Repository) FindStoreSplitCount(ctx context.Context) (uint32, error) {
+	return r.GetHistory().FindSplitCount(ctx, r.shard.Store, int(r.shard.ShardCount>>r.shard.SplitCount))
+}
+
+// listRelatives returns the shard's ancestors, the shard, and those of its descendants that may have a backup.
+func (r *Repository) listRelatives(ctx context.Context) (relatives []cluster.ShardID, _ error) {
+	maxSplitCount, err := r.FindStoreSplitCount(ctx)
+	for splitCount := range r.shard.SplitCount + 1 {
+		relatives = append(relatives, cluster.GetShardID(r.shard).GetAncestor(splitCount))
+	}
+	for index := len(relatives) - 1; index < len(relatives) && relatives[index].SplitCount < maxSplitCount; index++ {
+		halves := relatives[index].GetHalves()
+		relatives = append(relatives, halves[:]...)
+	}
+	return relatives, err
+}
+
 // ListUsableBackups returns the verified backups of the shard and of its ancestors, newest first. They are for OpenBackup only.
 func (r *Repository) ListUsableBackups(ctx context.Context) (usable []Backup, _ error) {
 	// An ancestor is listed before the descendants whose backups replace its own.
@@ -114,7 +133,11 @@ func (r *Repository) RemoveReplacedBackups(ctx context.Context, outboxSetCount i
 		if err != nil {
 			return err
 		}
-		isReplaced, err := ancestor.isReplaced(ctx, r.shard.SplitCount, archived, path)
+		var newest uint64
+		if backups := DropSkipped(ancestor.findBackups(keys), path); len(backups) > 0 {
+			newest = backups[0].Generation
+		}
+		isReplaced, err := ancestor.isReplaced(ctx, r.shard.SplitCount, newest, archived, path)
 		for index := 0; isReplaced && err == nil && index < len(keys); index++ {
 			err = ancestor.removeObject(ctx, keys[index])
 		}
@@ -126,8 +149,11 @@ func (r *Repository) RemoveReplacedBackups(ctx context.Context, outboxSetCount i
 }
 
 // isReplaced reports whether each key of the shard is in a descendant, of at most maxSplitCount, that has RetainedCount
-// backups of which the older is not above archivedGeneration, and one from before the retention.
-func (r *Repository) isReplaced(ctx context.Context, maxSplitCount uint32, archivedGeneration uint64, path lineage.Lineage) (bool, error) {
+// backups of which the older is not above archivedGeneration, and one from before the retention. None of those may be
+// below minGeneration.
+func (r *Repository) isReplaced(
+	ctx context.Context, maxSplitCount uint32, minGeneration, archivedGeneration uint64, path lineage.Lineage,
+) (bool, error) {
 	if r.shard.SplitCount >= maxSplitCount {
 		return false, nil
 	}
@@ -137,7 +163,7 @@ func (r *Repository) isReplaced(ctx context.Context, maxSplitCount uint32, archi
 		if err != nil {
 			return false, err
 		}
-		backups = DropSkipped(backups, path)
+		backups = slices.DeleteFunc(DropSkipped(backups, path), func(backup Backup) bool { return backup.Generation < minGeneration })
 		retentionStart, err := half.FindRetentionStart(ctx, backups)
 		if err != nil {
 			return false, err
@@ -146,7 +172,7 @@ func (r *Repository) isReplaced(ctx context.Context, maxSplitCount uint32, archi
 		if hasRetention && len(backups) >= RetainedCount && backups[RetainedCount-1].Generation <= archivedGeneration {
 			continue
 		}
-		if isReplaced, err := half.isReplaced(ctx, maxSplitCount, archivedGeneration, path); err != nil || !isReplaced {
+		if isReplaced, err := half.isReplaced(ctx, maxSplitCount, minGeneration, archivedGeneration, path); err != nil || !isReplaced {
 			return false, err
 		}
 	}

@@ -141,6 +141,22 @@ func TestSplitsOutlastWrongDisks(t *testing.T) {
 	})
 }
 
+// K1961: only the location knows of the split, and nothing would replace the backups of the halves.
+func TestSplitOutlastsARollbackOfAllDisks(t *testing.T) {
+	runRollbackTest(t, simulation.Options{}, func(r rollbackTest) {
+		r.writeValue("kept")
+		time.Sleep(archiveDelay)
+		images := r.copyImages()
+		startSplits(r.Cluster, 1, "graph")
+		waitForSplits(r.Cluster, 1, "graph")
+		waitForBackupsOfHalves(r.Cluster, "graph", 1)
+		r.installDisks(images, nodesWithDisks...)
+		r.Start("all")
+		waitForSplits(r.Cluster, 1, "graph")
+		r.requireValue("kept", newValueRequest("", ""))
+	})
+}
+
 // waitForBackupsOfHalves waits until the store has only backups of shards with splitCount.
 func waitForBackupsOfHalves(c *simulation.Cluster, store string, splitCount int) {
 	c.WaitUntil(simulation.RecoveryTimeout, func(context.Context) error {

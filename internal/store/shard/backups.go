@@ -170,18 +170,27 @@ func (s *Shard) openRepository(ctx context.Context, historyID uint64) (*backup.R
 	}
 	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
 	defer cancel()
-	// The hosts of a restored cluster have no other record of its splits.
-	splitCount, err := history.FindSplitCount(ctx, s.Identity.Store, int(s.Identity.ShardCount>>s.ID.SplitCount))
-	if err != nil {
+	repository := history.GetBackups(s.Identity)
+	if err := s.readSplitCount(ctx, repository); err != nil {
 		return nil, nil, errors.Join(err, history.Close())
 	}
-	s.environment.HandleSplitCount(splitCount)
-	repository := history.GetBackups(s.Identity)
 	backups, err := repository.ListUsableBackups(ctx)
 	if err != nil {
 		return nil, nil, errors.Join(err, history.Close())
 	}
 	return repository, backup.DropSkipped(backups, s.GetView().GetLineage()), nil
+}
+
+// readSplitCount passes the location's split count to the host. It is the only record of a split after a restore, or a
+// rollback of all disks.
+func (s *Shard) readSplitCount(ctx context.Context, repository *backup.Repository) error {
+	ctx, cancel := context.WithTimeout(ctx, storageTimeout)
+	defer cancel()
+	splitCount, err := repository.FindStoreSplitCount(ctx)
+	if err == nil {
+		s.environment.HandleSplitCount(splitCount)
+	}
+	return err
 }
 
 // removeReplacedBackups deletes the backups of the shard's ancestors once their descendants have enough of their own.
@@ -224,6 +233,9 @@ func (s *Shard) updateRepository(current *View, isDue bool) error {
 	defer history.Close()
 	repository := history.GetBackups(s.Identity)
 	repository.SetRetention(s.node.Config.ArchiveRetention)
+	if err := s.readSplitCount(current.Lifetime, repository); err != nil {
+		return err
+	}
 	backups, err := s.listBackups(current.Lifetime, repository)
 	if err != nil {
 		return err
