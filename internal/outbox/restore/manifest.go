@@ -5,6 +5,7 @@ import (
 
 	genpinv1 "github.com/bilmora/genpin/api/genpin/v1"
 	"github.com/bilmora/genpin/internal/cluster"
+	"github.com/bilmora/genpin/internal/format"
 	"github.com/bilmora/genpin/internal/outbox/sequencer"
 	"github.com/bilmora/genpin/internal/outboxpb"
 )
@@ -24,6 +25,10 @@ func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut
 	genesis.TrimGeneration = oldestBackup
 	genesis.Schema = schema
 	genesis.Sources = cut.Sources
+	if cut.FormatVersion < format.V5 || cut.Generation < cut.Format_5Generation {
+		// Searches of the restored generation keep their answers, so that logged reads can be replayed.
+		genesis.Format_5Generation = generation + 1
+	}
 	if cut.Erasure != nil {
 		// The copies of the backups and of the archive have the deleted values too. The first tick begins a round.
 		genesis.Erasure = &genpinv1.ErasureSchedule{ErasedAgeMs: cut.Erasure.ErasedAgeMs}
@@ -41,7 +46,7 @@ func newManifest(lost *source, historyID, oldestBackup uint64, cut *outboxpb.Cut
 				SourceMarker: record.SourceMarker, SourceStatus: record.SourceStatus, IsTemporary: record.IsTemporary,
 				MaxSourceLag: record.MaxSourceLag, WriteSet: record.WriteSet,
 				IsWriteSetDeclared: record.IsWriteSetDeclared, MappingDigest: record.MappingDigest, MarkerEpoch: record.MarkerEpoch,
-				DeclarationDigest: record.DeclarationDigest,
+				DeclarationDigest: record.DeclarationDigest, IsNarrowing: record.IsNarrowing, NarrowedWriteSet: record.NarrowedWriteSet,
 			})
 		}
 		manifest.Partitions = append(manifest.Partitions, restored)
