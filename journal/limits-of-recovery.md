@@ -1,6 +1,6 @@
 # Limits of recovery that no protocol removes
 
-A tester (a model) listed the limits that this journal had accepted. Those that could be fixed have entries of their own: K1135, K1395, K1840, and K1870 to K1874. For each of the others, here are two runs that a node cannot tell apart, or what was tried.
+A tester (a model) listed the limits that this journal had accepted. Those that could be fixed have entries of their own: K941, K1135, K1395, K1840, and K1870 to K1874. For each of the others, here are two runs that a node cannot tell apart, or what was tried.
 
 ## An old copy of the backup location
 
@@ -28,9 +28,6 @@ Each ends by itself when the awaited node or location returns, and status names 
 
 K25's entry proves that a restart before the demotion must wait. It also covers the second of two voters failing before the demoted member is promoted: if A could go on with C alone, B could have done the same, and a restart of B from A alone would lose those entries.
 A shorter demotion only moves the wait from the first case to the second.
-
-A leader with an empty disk demotes nobody while set 0 is down, unless its log has a configuration (K941). It cannot know that its peers can read one. The members could exchange their format versions; that was not built.
-It takes four faults at once, nothing is published meanwhile, and the result is the wait of K25.
 
 Old disks on all voters of an old configuration no longer begin an epoch: they [confirm their views first](confirmed-views.md).
 A leaving leader waits while all others are impaired, because a handover would stop the writes that it still serves. That ends with the impairment.

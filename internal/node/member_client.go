@@ -59,6 +59,9 @@ func (d *Dialer) exchangeViews(ctx context.Context, name string, mayWait bool) (
 		}
 		return false, err
 	}
+	if response.CanChangeMembers {
+		d.canPeerChangeMembers.Store(true)
+	}
 	// An outbox node or coordinator knows the history from the sequencer's leader itself.
 	if !d.isRaftMember() {
 		d.ObserveHistory(response.HistoryId)

@@ -23,6 +23,8 @@ type memberRegistry struct {
 	// outboxHistoryID is set by recordOutboxHistory.
 	outboxHistoryID atomic.Uint64
 
+	// canPeerChangeMembers is set once another node has reported CanChangeMembers.
+	canPeerChangeMembers atomic.Bool
 	// hasMissedGroup is set whenever followView has failed to reach every member of a group.
 	hasMissedGroup atomic.Bool
 

@@ -32,8 +32,11 @@ func (n *Node) GetOwnView() membership.View { return n.GetMembers().ListViews()[
 // MergeOwnView adopts a view that the node's MemberHost has.
 func (n *Node) MergeOwnView(view membership.View) { n.mergeView(n.getViewIndex(), view) }
 
-// CanChangeMembers reports whether every node can read a configuration entry.
-func (n *Node) CanChangeMembers() bool { return n.formatGuard.clusterVersion.Load() >= format.V4 }
+// CanChangeMembers reports whether every node can read a configuration entry. A member with an empty disk takes another
+// member's word for that until it has heard the sequencer.
+func (n *Node) CanChangeMembers() bool {
+	return n.formatGuard.clusterVersion.Load() >= format.V4 || n.observedHistoryID.Load() == 0 && n.canPeerChangeMembers.Load()
+}
 
 // AttachHost gives host each view of its group before the rest of the node sees it, and the requests for changes.
 func (n *Node) AttachHost(host MemberHost) {
@@ -85,7 +88,7 @@ func (s *memberService) ExchangeViews(ctx context.Context, request *membershippb
 	}
 	return &membershippb.ExchangeViewsResponse{
 		HistoryId: s.node.observedHistoryID.Load(), Versions: members.ListVersions(), Newer: members.EncodeNewerViews(request.Versions),
-		AreViewsUnconfirmed: !areViewsConfirmed, IsDiskUsed: !s.node.mayFoundCluster(),
+		AreViewsUnconfirmed: !areViewsConfirmed, IsDiskUsed: !s.node.mayFoundCluster(), CanChangeMembers: s.node.CanChangeMembers(),
 	}, nil
 }
 

@@ -325,9 +325,11 @@ type ExchangeViewsResponse struct {
 	// The called node has restarted, and its views may be as old as its disk.
 	AreViewsUnconfirmed bool `protobuf:"varint,4,opt,name=are_views_unconfirmed,json=areViewsUnconfirmed,proto3" json:"are_views_unconfirmed,omitempty"`
 	// The called node's disk is, or may be, that of a cluster which has been founded.
-	IsDiskUsed    bool `protobuf:"varint,5,opt,name=is_disk_used,json=isDiskUsed,proto3" json:"is_disk_used,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiskUsed bool `protobuf:"varint,5,opt,name=is_disk_used,json=isDiskUsed,proto3" json:"is_disk_used,omitempty"`
+	// The called node knows that the cluster has reached format version 4.
+	CanChangeMembers bool `protobuf:"varint,6,opt,name=can_change_members,json=canChangeMembers,proto3" json:"can_change_members,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExchangeViewsResponse) Reset() {
@@ -391,6 +393,13 @@ func (x *ExchangeViewsResponse) GetAreViewsUnconfirmed() bool {
 func (x *ExchangeViewsResponse) GetIsDiskUsed() bool {
 	if x != nil {
 		return x.IsDiskUsed
+	}
+	return false
+}
+
+func (x *ExchangeViewsResponse) GetCanChangeMembers() bool {
+	if x != nil {
+		return x.CanChangeMembers
 	}
 	return false
 }
@@ -630,7 +639,7 @@ const file_membership_proto_rawDesc = "" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x120\n" +
 	"\x05newer\x18\x02 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05newer\x12\x19\n" +
 	"\bmay_wait\x18\x03 \x01(\bR\amayWait\x12*\n" +
-	"\x11is_serving_outbox\x18\x04 \x01(\bR\x0fisServingOutbox\"\xda\x01\n" +
+	"\x11is_serving_outbox\x18\x04 \x01(\bR\x0fisServingOutbox\"\x88\x02\n" +
 	"\x15ExchangeViewsResponse\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x03 \x01(\x06R\thistoryId\x12\x1a\n" +
@@ -638,7 +647,8 @@ const file_membership_proto_rawDesc = "" +
 	"\x05newer\x18\x02 \x01(\v2\x1a.genpin.v1.MembershipViewsR\x05newer\x122\n" +
 	"\x15are_views_unconfirmed\x18\x04 \x01(\bR\x13areViewsUnconfirmed\x12 \n" +
 	"\fis_disk_used\x18\x05 \x01(\bR\n" +
-	"isDiskUsed\"\x17\n" +
+	"isDiskUsed\x12,\n" +
+	"\x12can_change_members\x18\x06 \x01(\bR\x10canChangeMembers\"\x17\n" +
 	"\x15GetClusterFileRequest\"d\n" +
 	"\x16GetClusterFileResponse\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\x120\n" +

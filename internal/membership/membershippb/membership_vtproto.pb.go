@@ -349,6 +349,16 @@ func (m *ExchangeViewsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CanChangeMembers {
+		i--
+		if m.CanChangeMembers {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsDiskUsed {
 		i--
 		if m.IsDiskUsed {
@@ -747,6 +757,9 @@ func (m *ExchangeViewsResponse) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsDiskUsed {
+		n += 2
+	}
+	if m.CanChangeMembers {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1816,6 +1829,26 @@ func (m *ExchangeViewsResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskUsed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanChangeMembers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanChangeMembers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3269,6 +3302,26 @@ func (m *ExchangeViewsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiskUsed = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CanChangeMembers", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CanChangeMembers = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
