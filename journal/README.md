@@ -103,6 +103,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [The gateway's loop](gateway-loop.md)
 - [Several loops, and fewer processors](gateway-loops.md)
 - [Admission at the gateway](gateway-admission.md)
+- [The cost of a read](read-limits.md)
 - [Overload from thousands of clients](gateway-overload.md)
 - [Gateway: one event loop, paced rounds, and admission](gateway-batching.md)
 - [Gateway: confirming before or beside the fan-out](gateway-confirmation.md)
