@@ -53,7 +53,8 @@ func TestSegmentsAreNormalizedLikeTheWholeText(t *testing.T) {
 func TestExpandedCharactersAreNotNormalizedOneByOne(t *testing.T) {
 	var normalizer tokenizer
 	text := []byte(strings.Repeat("\ufdfa Ж ㌖", 1000))
-	require.Zero(t, testing.AllocsPerRun(1, func() { normalizer.visitTerms(text, func([]byte) {}) }))
+	// A single run would also count an occasional allocation of the runtime.
+	require.Zero(t, testing.AllocsPerRun(10, func() { normalizer.visitTerms(text, func([]byte) {}) }))
 }
 
 func BenchmarkIndexing(b *testing.B) {
