@@ -81,3 +81,42 @@ func TestQuorumExceedsTheToleratedLossesAfterRemovalsBesideSilentMembers(t *test
 		require.Greater(t, voters.getQuorumSize(), (remainingCount-1)/2, "the voters are %v", voters.listIDs())
 	}
 }
+
+// K1941. Members 4 and 5 are silent, and the successor of member 5 never starts.
+func TestQuorumExceedsTheToleratedLossesBesideAPendingReplacement(t *testing.T) {
+	replace := membership.Change{Add: membership.Member{Name: "successor"}, Remove: "member-5"}
+	cancel := membership.Change{Remove: "successor"}
+	add, remove := membership.Change{Add: membership.Member{Name: "added"}}, membership.Change{Remove: "added"}
+	const addedID = 7
+	for name, test := range map[string]struct {
+		changes        []membership.Change
+		expectedVoters memberSet
+	}{
+		"member 4 keeps its vote": {[]membership.Change{replace, add, remove}, newMemberSet(1, 2, 3, 4)},
+		"the removal waits":       {[]membership.Change{replace, cancel, add, remove}, newMemberSet(1, 2, 3, addedID)},
+	} {
+		var members []membership.Member
+		for id := range membership.ID(5) {
+			members = append(members, membership.Member{ID: id + 1, Name: fmt.Sprint("member-", id+1)})
+		}
+		view, err := membership.NewView(1, members)
+		require.NoError(t, err)
+		voters := newMemberSet(1, 2, 3, 4)
+		health := groupHealth{leader: 1, caughtUp: newMemberSet(1, 2, 3, addedID), silent: newMemberSet(4, 5, 6)}
+		for _, change := range test.changes {
+			view, err = view.Apply(change)
+			require.NoError(t, err)
+			for range members {
+				voters = planVoters(voters, view, health)
+				require.GreaterOrEqual(t, voters.getQuorumSize(), 3, name)
+			}
+		}
+		require.Equal(t, test.expectedVoters.listIDs(), voters.listIDs(), name)
+
+		health.caughtUp, health.silent = health.caughtUp.addMember(4), health.silent.removeMember(4)
+		for range members {
+			voters = planVoters(voters, view, health)
+		}
+		require.Equal(t, []uint64{1, 2, 3, 4}, voters.listIDs(), name)
+	}
+}

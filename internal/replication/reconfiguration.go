@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -20,8 +22,8 @@ type groupHealth struct {
 
 // planVoters returns voters with the one change that brings them nearer to view, or voters themselves.
 //
-// No result reduces the size of a quorum, unless an operator has removed a member without a successor. A voter goes
-// only if those that remain can commit.
+// No result reduces the size of a quorum, unless an operator has removed a member without a successor. Even then a
+// quorum exceeds every minority of the remaining members. A voter goes only if those that remain can commit.
 func planVoters(voters memberSet, view membership.View, health groupHealth) memberSet {
 	target := selectMembers(view, membership.StateActive, membership.StateJoining)
 	if promotable := target & health.caughtUp &^ voters; promotable != 0 {
@@ -30,7 +32,7 @@ func planVoters(voters memberSet, view membership.View, health groupHealth) memb
 	// A leader hands over before it is removed.
 	for _, id := range (voters &^ target).removeMember(health.leader).listIDs() {
 		remaining := voters.removeMember(id)
-		keepsCopies := remaining.countMembers() >= min(target.countMembers(), 2)
+		keepsCopies := remaining.countMembers() >= min(target.countMembers(), 2) && 2*remaining.getQuorumSize() >= target.countMembers()
 		if successorID := view.FindByID(id).SuccessorID; successorID != 0 {
 			// Until its successor votes, a member that still works adds to the failures that the group survives.
 			isDispensable := voters.contains(successorID) || health.silent.contains(id)
@@ -40,15 +42,22 @@ func planVoters(voters memberSet, view membership.View, health groupHealth) memb
 			return remaining
 		}
 	}
-	// Of an odd number of voters one can go, and a commit still needs as many copies. With two demoted, those could be
-	// a minority of the members.
-	hasDemoted := selectMembers(view, membership.StateActive)&^voters != 0
-	if silent := voters & health.silent; silent != 0 && voters.countMembers()%2 == 1 && !hasDemoted {
+	// Of an odd number of voters one can go, and a commit still needs as many copies. With two demoted, a later
+	// removal would have to wait.
+	if silent := voters & health.silent; silent != 0 && voters.countMembers()%2 == 1 && !hasDemotedMember(voters, view) {
 		if remaining := voters.removeMember(silent.listIDs()[0]); remaining.hasQuorum(health.caughtUp) {
 			return remaining
 		}
 	}
 	return voters
+}
+
+// hasDemotedMember reports whether voters lack an active member, or both a replaced member and its successor.
+func hasDemotedMember(voters memberSet, view membership.View) bool {
+	return slices.ContainsFunc(view.ListMembers(), func(member membership.Member) bool {
+		needsVote := member.State == membership.StateActive || member.SuccessorID != 0 && !voters.contains(member.SuccessorID)
+		return needsVote && !voters.contains(member.ID)
+	})
 }
 
 // canProposeConfiguration reports whether this member leads, and has committed the latest configuration and an entry of its term.
