@@ -13,8 +13,8 @@ type confirmStream struct {
 	gateway string
 	// highestID is the highest request id of all calls of the gateway's process, including ended ones. A loop with a relay
 	// has two calls, so the confirmedID of one may come from an answer on the other.
-	highestID   *atomic.Uint64
-	confirmedID atomic.Uint64
+	highestID                  *atomic.Uint64
+	confirmedID, confirmedTerm atomic.Uint64
 	// retentionWindow and grantWindow are the gateway's settings, in nanoseconds.
 	retentionWindow, grantWindow atomic.Uint64
 	// loopBit and loopMask are the request's fields.
@@ -58,6 +58,7 @@ func (r *gatewayRegistry) recordRequest(stream *confirmStream, request *genpinv1
 		stream.highestID.CompareAndSwap(highestID, request.Id)
 	}
 	stream.confirmedID.Store(request.ConfirmedId)
+	stream.confirmedTerm.Store(request.ConfirmedTerm)
 	stream.retentionWindow.Store(request.RetentionWindowNs)
 	stream.grantWindow.Store(request.GrantWindowNs)
 	// The leadership should still move to a member that the gateway reaches.

@@ -37,7 +37,7 @@ func (s *memberService) AnnounceSources(ctx context.Context, request *coordinato
 			return nil, err
 		}
 	}
-	check := announcementCheck{window: c.node.Config.GrantWindow, grants: c.stateMachine.getWindows().grants, lastIDs: map[*confirmStream]uint64{}}
+	check := announcementCheck{term: l.term, window: c.node.Config.GrantWindow, grants: c.stateMachine.getWindows().grants, lastIDs: map[*confirmStream]uint64{}}
 	c.mutex.Lock()
 	check.leadershipTime, check.declarationTime = l.publisher.startTime, l.announcement.Load().declarationTime
 	c.mutex.Unlock()
@@ -60,6 +60,8 @@ type announcementCheck struct {
 	window                          time.Duration
 	grants                          map[string]time.Duration
 	leadershipTime, declarationTime time.Duration
+	// term is this leader's. Another leader's confirmation may have an id that has yet to arrive here.
+	term uint64
 	// lastIDs has each call's highestID as of the first check that saw one. The answers to higher ids have the sources.
 	lastIDs map[*confirmStream]uint64
 }
@@ -91,9 +93,10 @@ func (a *announcementCheck) isComplete(registry *gatewayRegistry, configured []m
 	for key := range registry.streams.Range {
 		stream := key.(*confirmStream)
 		contactTimes[stream.gateway] = a.leadershipTime
+		isOwnTerm := cmp.Or(stream.confirmedTerm.Load(), a.term) == a.term
 		highestID, confirmedID := stream.highestID.Load(), stream.confirmedID.Load()
 		a.lastIDs[stream] = cmp.Or(a.lastIDs[stream], highestID)
-		if lastID := a.lastIDs[stream]; lastID != 0 && confirmedID > lastID {
+		if lastID := a.lastIDs[stream]; isOwnTerm && lastID != 0 && confirmedID > lastID {
 			loops := loopsByGateway[stream.gateway]
 			loopsByGateway[stream.gateway] = confirmedLoops{
 				loops.callCount + 1, loops.confirmedMask | stream.loopBit.Load(), loops.runningMask | stream.loopMask.Load(),

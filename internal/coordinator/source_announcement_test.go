@@ -103,3 +103,20 @@ func TestAnnouncementOutlastsTheGrantsOfEarlierLeaders(t *testing.T) {
 	require.False(t, check.isComplete(&gateways, nil, time.Minute+time.Hour))
 	require.True(t, check.isComplete(&gateways, nil, 2*time.Hour))
 }
+
+// K1980
+func TestAnnouncementIgnoresTheConfirmationsOfAnEarlierLeader(t *testing.T) {
+	var gateways gatewayRegistry
+	check := newAnnouncementCheck(0)
+	check.term = 8
+	streams := []*confirmStream{gateways.addStream("gateway", 1), gateways.addStream("gateway", 1)}
+	confirm := func(id, term uint64) (isComplete bool) {
+		for _, stream := range streams {
+			gateways.recordRequest(stream, &genpinv1.ConfirmRequest{Id: id + 1, ConfirmedId: id, ConfirmedTerm: term})
+		}
+		return check.isComplete(&gateways, nil, time.Minute)
+	}
+	require.False(t, confirm(50, 7))
+	require.False(t, confirm(100, 7))
+	require.True(t, confirm(101, 8))
+}

@@ -606,7 +606,9 @@ type ConfirmRequest struct {
 	// The gateway whose request a follower relays.
 	RelayedGateway string `protobuf:"bytes,9,opt,name=relayed_gateway,json=relayedGateway,proto3" json:"relayed_gateway,omitempty"`
 	// Tells a gateway's processes apart. The ids of all calls of one process come from one clock. Release d64f3d93 sends none.
-	Incarnation   uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,10,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The term of the leader's answer that confirmed_id refers to. Release d64f3d93 sends none.
+	ConfirmedTerm uint64 `protobuf:"varint,11,opt,name=confirmed_term,json=confirmedTerm,proto3" json:"confirmed_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +709,13 @@ func (x *ConfirmRequest) GetRelayedGateway() string {
 func (x *ConfirmRequest) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ConfirmRequest) GetConfirmedTerm() uint64 {
+	if x != nil {
+		return x.ConfirmedTerm
 	}
 	return 0
 }
@@ -1568,7 +1577,7 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12\x1f\n" +
 	"\vsplit_count\x18\n" +
 	" \x01(\rR\n" +
-	"splitCount\"\xda\x02\n" +
+	"splitCount\"\x81\x03\n" +
 	"\x0eConfirmRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1581,7 +1590,8 @@ const file_genpin_v1_coordinator_proto_rawDesc = "" +
 	"\tmay_relay\x18\b \x01(\bR\bmayRelay\x12'\n" +
 	"\x0frelayed_gateway\x18\t \x01(\tR\x0erelayedGateway\x12 \n" +
 	"\vincarnation\x18\n" +
-	" \x01(\x04R\vincarnation\"\x9b\x04\n" +
+	" \x01(\x04R\vincarnation\x12%\n" +
+	"\x0econfirmed_term\x18\v \x01(\x04R\rconfirmedTerm\"\x9b\x04\n" +
 	"\x0fConfirmResponse\x12\x1b\n" +
 	"\tmember_id\x18( \x01(\rR\bmemberId\x12\x16\n" +
 	"\x06voters\x18) \x01(\x04R\x06voters\x12.\n" +

@@ -437,6 +437,11 @@ func (m *ConfirmRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfirmedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedTerm))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.Incarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
@@ -1515,6 +1520,9 @@ func (m *ConfirmRequest) SizeVT() (n int) {
 	}
 	if m.Incarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
+	}
+	if m.ConfirmedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3160,6 +3168,25 @@ func (m *ConfirmRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedTerm", wireType)
+			}
+			m.ConfirmedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6495,6 +6522,25 @@ func (m *ConfirmRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Incarnation |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedTerm", wireType)
+			}
+			m.ConfirmedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

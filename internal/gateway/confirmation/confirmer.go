@@ -237,6 +237,7 @@ func (c *Confirmer[T]) SendRound() (messageCount int) {
 func (c *Confirmer[T]) sendRound(indexes []int) (messageCount int) {
 	c.request = wire.AppendVarint(c.request[:0], fieldnumber.ConfirmRequestID, c.quorum.BeginRound(c.now))
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestConfirmedID, c.quorum.GetConfirmedID())
+	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestConfirmedTerm, c.quorum.GetConfirmedTerm())
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestRetentionWindowNs, uint64(c.retentionWindow))
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestGrantWindowNs, uint64(c.grantWindow))
 	c.request = wire.AppendVarint(c.request, fieldnumber.ConfirmRequestLoopBit, c.loop.getBit())

@@ -41,6 +41,9 @@ type Quorum struct {
 	lastSentAt  time.Duration
 	confirmedAt time.Duration
 	leader      int
+	// confirmedTerm is the leader's term in the latest confirmation, and inFlightAt was lastSentAt when that arrived.
+	confirmedTerm uint64
+	inFlightAt    time.Duration
 	// members is the reused result of listConfirmingMembers.
 	members []int
 }
@@ -58,6 +61,9 @@ func (q *Quorum) BeginRound(now time.Duration) uint64 {
 
 // GetConfirmedID returns the request id of the latest confirmation, or 0.
 func (q *Quorum) GetConfirmedID() uint64 { return uint64(q.confirmedAt) }
+
+// GetConfirmedTerm returns the leader's term in the latest confirmation, or 0.
+func (q *Quorum) GetConfirmedTerm() uint64 { return q.confirmedTerm }
 
 // ListMinimalQuorum returns the leader and the followers that answered last, a majority in all, or nil
 // if no leader is known. The result is valid until the next call of any method.
@@ -129,9 +135,11 @@ func (q *Quorum) AddAnswer(member int, answer *genpinv1.ConfirmResponse) (confir
 			continue
 		}
 		newestAt := time.Duration(min(leaderAnswer.Id, q.answers[members[len(members)-1]].Id))
-		if newestAt <= q.confirmedAt {
+		// An earlier leader's delayed answer may lack a source. A later round confirms a lower term only after a rollback.
+		if newestAt <= q.confirmedAt || leaderAnswer.Term < q.confirmedTerm && newestAt <= q.inFlightAt {
 			continue
 		}
+		q.confirmedTerm, q.inFlightAt = leaderAnswer.Term, q.lastSentAt
 		q.confirmedAt, q.leader, isNew = newestAt, leader, true
 		confirmation = Confirmation{Publication: leaderAnswer.Publication, NewestAt: newestAt, FreshAt: Never, Leader: leader}
 		confirmation.RetentionWindow = time.Duration(leaderAnswer.RetentionWindowNs)

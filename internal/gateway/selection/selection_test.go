@@ -351,3 +351,28 @@ func TestClosedClusterFailsUnlessSessionAwaitsOpening(t *testing.T) {
 	requireFailure(t, tracker, plain, second, apierror.ClusterClosed)
 	requireSelection(t, tracker, session, second, AwaitPublication, 0)
 }
+
+// K1980
+func TestDelayedAnswersOfAnEarlierLeaderConfirmNothing(t *testing.T) {
+	const earlierLeader, follower, laterLeader = 0, 1, 2
+	quorum := NewQuorum(3)
+	addAnswer := func(member int, id, term uint64) (isNew bool) {
+		answer := &genpinv1.ConfirmResponse{Id: id, Term: term, IsServing: true}
+		if member != follower {
+			answer.Publication = &genpinv1.Publication{}
+		}
+		_, isNew = quorum.AddAnswer(member, answer)
+		return isNew
+	}
+	quorum.BeginRound(100)
+	require.False(t, addAnswer(laterLeader, 50, 8))
+	require.True(t, addAnswer(follower, 100, 7))
+	require.False(t, addAnswer(earlierLeader, 100, 7))
+	require.EqualValues(t, 8, quorum.GetConfirmedTerm())
+
+	// After a rollback of the coordinators' disks, the term can be lower.
+	quorum.BeginRound(200)
+	require.False(t, addAnswer(follower, 200, 7))
+	require.True(t, addAnswer(earlierLeader, 200, 7))
+	require.EqualValues(t, 7, quorum.GetConfirmedTerm())
+}

@@ -18,6 +18,7 @@ const (
 	ConfirmRequestLoopMask                 = 7
 	ConfirmRequestMayRelay                 = 8
 	ConfirmRequestIncarnation              = 10
+	ConfirmRequestConfirmedTerm            = 11
 	ContextRequestBatchRequests            = 1
 	ContextRequestID                       = 1
 	ContextRequestRequest                  = 3
