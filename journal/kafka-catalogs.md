@@ -74,3 +74,19 @@ PostgreSQL 18, tables of 15 columns, the best of 10 runs, three times alternatel
 | 1,000 | 199,912 | 228,548 | 44; 62; 45 | 59; 66; 89 |
 
 Each change keeps a copy of its row. A table that is created and attached in one transaction, and gets rows before the next heartbeat, now stops capture. Before, it passed even if it had been filled first.
+
+## Checks of `b5d47fb7`
+
+Seeds 6101 to 6150 of `TestRandomChangesAndFaults` passed, with 172,814 compared reads. They all use the documented settings.
+
+`BenchmarkCapture` with 4 threads, alternately with `d64f3d93`, at a load of 37 to 164 on 32 cores. The first three runs have 600,000 records, and the others 1,000,000:
+
+| Records | Code | CPU, µs/event | Thousand events/s |
+|---|---|---|---|
+| JSON | `d64f3d93` | 17.9; 17.6; 15.0; 13.3; 14.5; 16.9 | 119; 175; 148; 139; 198; 188 |
+| JSON | `b5d47fb7` | 17.2; 20.8; 18.7; 16.2; 19.6; 20.3 | 162; 159; 117; 150; 162; 167 |
+| Debezium | `d64f3d93` | 24.7; 23.7; 21.7; 19.3; 23.8; 26.4 | 110; 131; 109; 113; 139; 129 |
+| Debezium | `b5d47fb7` | 29.9; 27.5; 26.8; 29.0; 28.5; 28.9 | 107; 115; 85; 103; 125; 126 |
+
+An event costs 19% and 22% more CPU. No run of the new code reached the target of 180,000 events/s, and two of twelve of the release did. The rate on an idle machine was not measured again.
+Scaled by CPU time, [those of the release](kafka-capture.md#throughput) would become 290,000 and 225,000.

@@ -29,3 +29,6 @@ taken a second snapshot, whose rows are delayed, and it then sends only the late
 
 **Tests:** `TestUnannouncedSnapshotIsPublishedOnlyIfItsRecordsProveIt`, `TestHeartbeatWithoutACatalogShowsASnapshotWhoseRecordsAreDelayed`, `TestRepeatedBeginSeparatesTheNumberingsWithoutANotification` and `TestRecords/unproven_snapshot`.
 In `TestConnectorWithoutNotificationsIsRefused`, two cases now expect a wait instead of a stop, because the rows may still arrive. Neither publishes anything.
+
+**With the real connector and the released settings,** the script of K1342 passes unchanged. Those of K1339 and K1410 wait, since their first table has one row, and pass with two. That of K1338 waits at its unmapped table, and passes
+once that is mapped and has a row. That of K1409 stops, because nothing shows the replica identity. With one and four snapshot threads, the marked row was the last of each table of 20,000 rows.
