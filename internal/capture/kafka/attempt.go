@@ -364,7 +364,7 @@ func (a *attempt) handleStop(cause error) error {
 		return &permanentError{cause}
 	}
 	if !a.HasProgressed() {
-		a.needsSnapshot = errors.Is(cause, errNoNotification)
+		a.needsSnapshot = errors.Is(cause, errNoNotification) || a.transactions.snapshot != nil
 		return cause
 	}
 	if !a.isStopReported {

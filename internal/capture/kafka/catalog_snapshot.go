@@ -36,6 +36,10 @@ func (s *transactionSequencer) checkFirstCatalog(heartbeat *change) error {
 	if catalog.slotPosition == snapshot.Position && catalog.slotXmin != 0 && int32(snapshot.XID-catalog.slotXmin) > 0 {
 		unseen.after = catalog.slotXmin - 1
 	}
+	// A snapshot without rows gives no id, and a rewrite during it is one cause: the snapshot then reads the table as empty.
+	if hasNoRows := snapshot.XID == 0 && s.rowCountByName != nil; hasNoRows && catalog.slotXmin != 0 {
+		unseen.after = catalog.slotXmin - 1
+	}
 	if err := s.checkUnseenDDL(catalog, later, later); err != nil {
 		return err
 	}

@@ -299,6 +299,18 @@ func TestDroppedColumnsHideNoNewDefault(t *testing.T) {
 	require.ErrorContains(t, h.addHeartbeat(f), "with a default")
 }
 
+// K1990
+func TestRewriteThatEmptiesTheWholeSnapshotStopsCapture(t *testing.T) {
+	h := startHeartbeats(t)
+	for statement, expected := range map[string]string{"ALTER TABLE d ALTER id TYPE bigint": "rewritten", "INSERT INTO d VALUES (2)": ""} {
+		f := h.reset(createTable + publishAll)
+		f.rowCountByName = map[string]int{"public.d": 0}
+		h.execute("SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')\nINSERT INTO d VALUES (1)\n" + statement)
+		assertStop(t, expected, h.addHeartbeat(f), statement)
+		h.execute("SELECT pg_drop_replication_slot('debezium')")
+	}
+}
+
 // K1925
 func TestCatalogXminThatIsInheritedFromAnInactiveSlotBoundsNothing(t *testing.T) {
 	h := startHeartbeats(t)

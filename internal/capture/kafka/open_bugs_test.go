@@ -8,8 +8,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Each test of this file is expected to fail, and is skipped if it does. Its catalogs and records are also those of a
-// history that needs the opposite verdict.
+// Each test of this file is expected to fail, and is skipped if it does.
+
+// K1991, K1992
+func TestSnapshotWaitsForTheFirstCatalog(t *testing.T) {
+	newest := &manifest{startTime: snapshotTime, endTime: snapshotTime, rowCounts: []int{1}}
+	log := []change{{kind: startKind, readTime: snapshotTime}, newEnd(200)}
+	if runSequencer(sourcePositions{}, newest, log, []change{newSnapshotRecord(1, snapshotPosition, snapshotTime)}) == "commit" {
+		t.Skip("expected failure: the snapshot is published before a catalog can show the DDL during it")
+	}
+}
 
 // K1722
 func TestMaintenanceThatLooksLikeALossStopsNothing(t *testing.T) {
