@@ -183,7 +183,10 @@ func (b *backfill) stageChunk(chunk *genpinv1.BackfillChunk) error {
 }
 
 func (b *backfill) end() (err error) {
-	request := &genpinv1.EndBackfillRequest{Store: b.store, BeginGeneration: b.state.BeginGeneration, HistoryId: b.state.HistoryId, Cancel: b.flags.isCancel}
+	request := &genpinv1.EndBackfillRequest{
+		Store: b.store, BeginGeneration: b.state.BeginGeneration, HistoryId: b.state.HistoryId, Cancel: b.flags.isCancel,
+		MinNextSequence: b.state.NextSequence,
+	}
 	for {
 		if b.state, err = b.client.EndBackfill(b.command.Context(), request); apierror.IsTransient(err) && b.waitForPollInterval() {
 			continue

@@ -134,6 +134,7 @@ func (s *backfillSet) end(ctx context.Context, isCancelled bool) (ended *genpinv
 	for _, state := range slices.Backward(s.states) {
 		request := &genpinv1.EndBackfillRequest{
 			Store: state.Store, BeginGeneration: state.BeginGeneration, HistoryId: state.HistoryId, Cancel: isCancelled,
+			MinNextSequence: state.NextSequence,
 		}
 		ended, err = retryCall(callContext, func() (*genpinv1.BackfillState, error) { return s.Client.EndBackfill(callContext, request) })
 		if err != nil {

@@ -137,6 +137,7 @@ func (l *loader) stageChunks(ctx context.Context) error {
 	calls, callContext := errgroup.WithContext(ctx)
 	// pending has a channel for each of the last chunks. Waiting for the oldest bounds how far any is sent ahead.
 	var pending []chan struct{}
+	lastStagedByStore := map[genpinv1.Store]chan struct{}{}
 	sendChunk := func(chunk *genpinv1.BackfillChunk) error {
 		if len(pending) == maxPendingChunkCount {
 			if err := wait.Receive(callContext, pending[0]); err != nil {
@@ -144,11 +145,18 @@ func (l *loader) stageChunks(ctx context.Context) error {
 			}
 			pending = pending[1:]
 		}
-		staged := make(chan struct{})
-		pending = append(pending, staged)
+		predecessorStaged, staged := lastStagedByStore[chunk.Store], make(chan struct{})
+		pending, lastStagedByStore[chunk.Store] = append(pending, staged), staged
 		calls.Go(func() error {
-			defer close(staged)
 			_, err := l.stageChunk(callContext, chunk)
+			// The chunk may have overtaken a predecessor that another call is still repeating. A gap that outlasts
+			// that call is one of acknowledged chunks, which a rollback has lost.
+			if apierror.GetReason(err) == apierror.SequenceGap && predecessorStaged != nil && wait.Receive(callContext, predecessorStaged) == nil {
+				_, err = l.stageChunk(callContext, chunk)
+			}
+			if err == nil {
+				close(staged)
+			}
 			return err
 		})
 		return nil
@@ -187,12 +195,6 @@ func (l *loader) selectEvents(events []*genpinv1.Event, store genpinv1.Store) (s
 	return selected
 }
 
-// stageChunk also repeats a chunk that has overtaken its predecessor, which another call is still repeating.
 func (l *loader) stageChunk(ctx context.Context, chunk *genpinv1.BackfillChunk) (*genpinv1.BackfillState, error) {
-	for {
-		state, err := retryCall(ctx, func() (*genpinv1.BackfillState, error) { return l.Client.StageBackfillChunk(ctx, chunk) })
-		if apierror.GetReason(err) != apierror.SequenceGap || wait.Sleep(ctx, retryInterval) != nil {
-			return state, err
-		}
-	}
+	return retryCall(ctx, func() (*genpinv1.BackfillState, error) { return l.Client.StageBackfillChunk(ctx, chunk) })
 }

@@ -2970,9 +2970,12 @@ type EndBackfillRequest struct {
 	// Records the backfill as cancelled. Chunks that were staged still become visible.
 	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// As in BackfillChunk.
-	HistoryId     uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryId uint64 `protobuf:"varint,4,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The call fails with SEQUENCE_GAP if the open backfill's next_sequence is lower, because a rollback has lost
+	// acknowledged chunks. A cancellation ignores it, and so does release d64f3d93.
+	MinNextSequence uint64 `protobuf:"varint,5,opt,name=min_next_sequence,json=minNextSequence,proto3" json:"min_next_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *EndBackfillRequest) Reset() {
@@ -3029,6 +3032,13 @@ func (x *EndBackfillRequest) GetCancel() bool {
 func (x *EndBackfillRequest) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *EndBackfillRequest) GetMinNextSequence() uint64 {
+	if x != nil {
+		return x.MinNextSequence
 	}
 	return 0
 }
@@ -3423,13 +3433,14 @@ const file_genpin_v1_append_proto_rawDesc = "" +
 	"\x11source_checkpoint\x18\x06 \x01(\fR\x10sourceCheckpoint\x12'\n" +
 	"\x0fresume_position\x18\a \x01(\fR\x0eresumePosition\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\b \x01(\x04R\thistoryId\"\x9e\x01\n" +
+	"history_id\x18\b \x01(\x04R\thistoryId\"\xca\x01\n" +
 	"\x12EndBackfillRequest\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12)\n" +
 	"\x10begin_generation\x18\x02 \x01(\x04R\x0fbeginGeneration\x12\x16\n" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x04 \x01(\x04R\thistoryId\"\xa1\x04\n" +
+	"history_id\x18\x04 \x01(\x04R\thistoryId\x12*\n" +
+	"\x11min_next_sequence\x18\x05 \x01(\x04R\x0fminNextSequence\"\xa1\x04\n" +
 	"\rBackfillState\x12&\n" +
 	"\x05store\x18\x01 \x01(\x0e2\x10.genpin.v1.StoreR\x05store\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12)\n" +

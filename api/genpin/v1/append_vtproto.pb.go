@@ -2625,6 +2625,11 @@ func (m *EndBackfillRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinNextSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinNextSequence))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.HistoryId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryId))
 		i--
@@ -3891,6 +3896,9 @@ func (m *EndBackfillRequest) SizeVT() (n int) {
 	}
 	if m.HistoryId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryId))
+	}
+	if m.MinNextSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinNextSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10540,6 +10548,25 @@ func (m *EndBackfillRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinNextSequence", wireType)
+			}
+			m.MinNextSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinNextSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -17757,6 +17784,25 @@ func (m *EndBackfillRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinNextSequence", wireType)
+			}
+			m.MinNextSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinNextSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,7 +35,7 @@ func (s *Service) ExpireIdle(ctx context.Context, lastOutageTime, sampleTime tim
 		if previous.generation != generation || previous.lastOffset != lastOffset || isPaced {
 			s.progressByStore[backfill.Store] = progress{generation, lastOffset, time.Now()}
 		} else if isExpired && s.config.BulkRoute.IsLocalLeader() {
-			err = errors.Join(err, s.stageBackfillEnd(ctx, backfill.Store, backfill.BeginGeneration, genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED))
+			err = errors.Join(err, s.stageBackfillEnd(ctx, backfill.Store, backfill.BeginGeneration, genpinv1.BackfillPhase_BACKFILL_PHASE_EXPIRED, 0))
 		}
 	}
 	return err

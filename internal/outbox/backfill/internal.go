@@ -132,7 +132,7 @@ func (s *Service) resumeInternalBackfill(
 			return fmt.Errorf("shard %d: %w", shard, err)
 		}
 	}
-	return s.stageBackfillEnd(ctx, store, backfill.BeginGeneration, genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED)
+	return s.stageBackfillEnd(ctx, store, backfill.BeginGeneration, genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED, 0)
 }
 
 // internalStager collects derived mutations into chunks. It must not be used after an error.

@@ -156,7 +156,7 @@ func (s *Service) endLatestBackfill(ctx context.Context, request *genpinv1.EndBa
 	if err != nil {
 		return nil, err
 	}
-	if err := s.stageBackfillEnd(ctx, store, beginGeneration, phase); err != nil {
+	if err := s.stageBackfillEnd(ctx, store, beginGeneration, phase, request.MinNextSequence); err != nil {
 		return nil, err
 	}
 	if _, err := s.config.Cuts.WaitForHead(ctx, func(head *cutlog.Head) bool {
@@ -173,15 +173,23 @@ func (s *Service) endLatestBackfill(ctx context.Context, request *genpinv1.EndBa
 }
 
 // stageBackfillEnd commits the end record of a backfill that the sequencer has begun, unless it has one.
-func (s *Service) stageBackfillEnd(ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase) error {
+// A backfill finishes only if its next sequence number is at least minNextSequence.
+func (s *Service) stageBackfillEnd(
+	ctx context.Context, store genpinv1.Store, beginGeneration uint64, phase genpinv1.BackfillPhase, minNextSequence uint64,
+) error {
 	term, err := s.config.Bulk.LockTerm(ctx)
 	if err != nil {
 		return err
 	}
-	if record := term.PlanBackfillEnd(store, beginGeneration, phase); record != nil {
+	var refusal error
+	switch record := term.PlanBackfillEnd(store, beginGeneration, phase); {
+	case record == nil:
+	case phase == genpinv1.BackfillPhase_BACKFILL_PHASE_FINISHED && record.NextSequence < minNextSequence:
+		refusal = apierror.New(apierror.SequenceGap, "min_next_sequence is %d, but the backfill continues at %d", minNextSequence, record.NextSequence)
+	default:
 		err = term.Propose(record, &entry.Builder{})
 	}
-	if confirm := term.UnlockWithDecision(nil); err == nil {
+	if confirm := term.UnlockWithDecision(refusal); err == nil {
 		err = confirm(ctx)
 	}
 	return err

@@ -486,16 +486,18 @@ class BackfillChunk(_message.Message):
     def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., sequence: _Optional[int] = ..., events: _Optional[_Iterable[_Union[Event, _Mapping]]] = ..., live_stream: _Optional[str] = ..., source_checkpoint: _Optional[bytes] = ..., resume_position: _Optional[bytes] = ..., history_id: _Optional[int] = ...) -> None: ...
 
 class EndBackfillRequest(_message.Message):
-    __slots__ = ("store", "begin_generation", "cancel", "history_id")
+    __slots__ = ("store", "begin_generation", "cancel", "history_id", "min_next_sequence")
     STORE_FIELD_NUMBER: _ClassVar[int]
     BEGIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     CANCEL_FIELD_NUMBER: _ClassVar[int]
     HISTORY_ID_FIELD_NUMBER: _ClassVar[int]
+    MIN_NEXT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     store: _common_pb2.Store
     begin_generation: int
     cancel: bool
     history_id: int
-    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., cancel: bool = ..., history_id: _Optional[int] = ...) -> None: ...
+    min_next_sequence: int
+    def __init__(self, store: _Optional[_Union[_common_pb2.Store, str]] = ..., begin_generation: _Optional[int] = ..., cancel: bool = ..., history_id: _Optional[int] = ..., min_next_sequence: _Optional[int] = ...) -> None: ...
 
 class BackfillState(_message.Message):
     __slots__ = ("store", "name", "begin_generation", "next_sequence", "resume_position", "staged_event_count", "admitted_event_count", "phase", "end_generation", "session_token", "history_id", "replaced_group", "owner", "source_marker")
