@@ -7,3 +7,16 @@
 - **Two of the new features together lose data or answer wrongly.** Only [K1150 to K1155](bugs/bug-k1150-loads-and-replacements.md) were found. An independent tester (a model) compared reads, exports and restores of real processes with a model of the writes, in a dozen random runs of some minutes each. They mixed erasures, splits, moves, snapshots and interrupted `load --replace` with kills, wiped, old, corrupt and full disks, changes of members and engines, and an upgrade from `pebble`. The data sets had some ten thousand items, and the scripts were not kept.
 - **A token exceeds its limits through some interface.** Refuted by a few calls each over HTTP, Python, MCP, `load`, `export` and `erase`, and by a revocation during open streams.
 - **A [hit limit](divided-searches.md) changes an answer.** Refuted on 5 and 9 document hosts, with ties and with whole answers in one shard: 22,000 exact, approximate and hybrid searches equalled those without a limit.
+
+## Not followed up
+
+Testers (models) left these.
+
+- A delayed `OpenStream` whose `max_epoch` is a deleted source's last epoch recreates that source, by reading. Its reads would fail with `SOURCE_LAGGING`.
+- With two of five members down, one of them is removed and added again. Until it has joined, two nodes acknowledge writes, and old disks on both give `HISTORY_MISMATCH`. Status says that the group survives no failure.
+- A gateway that outlives a rollback of the coordinators may name a higher term than their leader has (K1980).
+- Pipelined chunks of sparse, very wide rows may hold the whole budget of an outbox node while their predecessor gets `OVERLOADED`.
+- A new slot can inherit `catalog_xmin` from an active or physical one, so K1925 may remain there.
+- A harmless `ALTER` and a `VACUUM FULL` between the same two heartbeats stop capture from Debezium, in 3 of 39 migrations (K1722).
+- Seen once each: a paused gateway exited without a log line; PostgreSQL capture stalled for 25 s at a load average of 90; an increment did not restore its shard while the S3 mock flipped bits.
+- Keyword queries may reach a store adapter that lacks that capability.
