@@ -76,6 +76,27 @@ whose graph has about 4,200 MiB, and no backups. One TCP connection between the 
 The rate meets its target, and the receiver's CPU binds. **The refusals are not explained.** The queue began to grow 7 s before the kill and 24 s after the load, no node logged anything, and the other two rebuilds had none.
 The one gateway had no reserve: round trips had a p99 of 16 to 23 ms, and a second without a rebuild a read p99 of 30 to 420 ms. The restore was not run on separate machines.
 
+## At the peak, in alternating runs
+
+One machine with 32 virtual CPUs of a Zen 3, the same 8 million customers (4,235 MiB), and seeds 1 to 3. No read failed, and no run had a violation. The release's second run had a late generator.
+
+```sh
+scripts/measure_repairs.py bin rebuild --reads-per-second 30000 --events-per-second 50000 --set customer_count=8000000 \
+  --set cluster_settings.stores.graph.cache_size=3GiB --set cluster_settings.stores.feature.cache_size=3GiB
+```
+
+| | `d64f3d93` | `70d97367` |
+|---|---|---|
+| Rebuild, s | 67, 88, 62 | 18, 19, 27 |
+| MiB/s | 64, 48, 69 | 238, 218, 157 |
+| Sender, CPU s/GiB | 39, 45, 39 | 8.8, 9.9, 12.4 |
+| Read p99, ms | 244, 459, 21 | 8.7, 9.1, 42 |
+| Worst second's p99 during the rebuild, ms | 459, 158, 51 | 13, 13, 79 |
+| Steal, cores | 1.7, 4.0, 0.1 | 0.0, 0.3, 2.8 |
+| Initial load, s | 69, 63, 60 | **82, 99, 97** |
+
+The refusals did not recur with a gateway that has a reserve. That does not explain them. **The initial load is slower than the release's,** also in the quiet runs.
+
 ## What stands in the way
 
 - **A rebuild** is bound by the receiver: 13 CPU s/GiB allow 230 MiB/s on three idle cores. Its profile is flat: compressing nodes 20%, growing the index 13%, filling the cache 9%, decoding 10%.
