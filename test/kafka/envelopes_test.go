@@ -136,6 +136,20 @@ func testUnprovenSnapshot(t *testing.T, f *fixture) {
 	f.waitForLag("no notification announces")
 }
 
+// K1990: the first catalog shows that a table without a row in the snapshot was rewritten, and has rows.
+func testRewriteDuringSnapshot(t *testing.T, f *fixture) {
+	require.NoError(t, f.broker.CreateTopic("shop.transaction", 1, nil))
+	require.NoError(t, f.broker.CreateTopic("shop.message", 1, nil))
+	f.produceTo("shop.transaction", 0, "", formatNotification("STARTED", 1, ""))
+	f.produceTo("shop.transaction", 0, "", formatNotification("TABLE_SCAN_COMPLETED", 1,
+		`"scanned_collection": "public.usage", "status": "SUCCEEDED", "total_rows_scanned": "0"`))
+	f.produceTo("shop.message", 0, "", fmt.Sprintf(`{"ts_ms": 2, "source": {"lsn": 100}, "message": {"prefix": "genpin", "content": "%x"}}`,
+		`{"tables": ["10 0 r d t 20 1 0 0 1 public.usage"], "sizes": ["n 0"]}`))
+	f.produceTo("shop.transaction", 0, "", fmt.Sprintf(`{"status": "END", "id": "7:100", "ts_ms": %d}`, time.Now().UnixMilli()))
+	f.start(transactionalMapping, nil).requireFailure(t, "had no row in the snapshot")
+	f.waitForLag("rewritten")
+}
+
 // K1785: the checkpoint has only the location of the last catalog.
 func testCatalogAfterRestart(t *testing.T, f *fixture) {
 	require.NoError(t, f.broker.CreateTopic("shop.transaction", 1, nil))

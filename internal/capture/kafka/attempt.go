@@ -364,7 +364,7 @@ func (a *attempt) handleStop(cause error) error {
 		return &permanentError{cause}
 	}
 	if !a.HasProgressed() {
-		a.needsSnapshot = errors.Is(cause, errNoNotification) || a.transactions.snapshot != nil
+		a.needsSnapshot = a.sweeper != nil || errors.Is(cause, errNoNotification)
 		return cause
 	}
 	if !a.isStopReported {

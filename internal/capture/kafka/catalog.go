@@ -27,6 +27,8 @@ type catalogState struct {
 	Slot     slotState `json:"slot,omitzero"`
 	// Snapshot is zero if the snapshot had no row, and once no transaction can overlap it any more.
 	Snapshot snapshotPoint `json:"snapshot,omitzero"`
+	// HasEmptySnapshot is set, until the first catalog, if the snapshot had no row of any mapped table.
+	HasEmptySnapshot bool `json:"has_empty_snapshot,omitzero"`
 	// FormerNamesByTopic has the names that the mapping has used, and that their columns no longer have.
 	FormerNamesByTopic map[string][]columnName `json:"former_names,omitempty"`
 	// ChecksByTopic has what the last catalog requires of the transactions that it verifies, and what the one before does.
@@ -85,12 +87,14 @@ func (c *catalogState) mustSkip(heartbeat *change) bool {
 
 // isVerified reports whether a catalog that was read after end's commit shows no DDL that has changed a mapped row.
 // Without any catalog, only a transaction that names no other table than the mapped ones is taken. Without notifications
-// it waits for its logical messages, since only they may show that it is the first after a delayed snapshot.
+// it waits for its logical messages, since only they may show that it is the first after a delayed snapshot. So it does
+// in a snapshot's unit if their topic exists, since they may have the first catalog.
 func (s *transactionSequencer) isVerified(end *change) bool {
 	if state := &s.positions.Catalog; state.Position != 0 {
 		return state.VerifiedCommit >= s.positions.Applied && !state.isLost()
 	}
-	if p := &s.positions; end.hasMessages && !p.HasNotifications && p.Catalog.MessageCommit < p.Applied && p.Applied != p.Snapshot {
+	needsMessages := !s.positions.HasNotifications || !s.consistentTime.IsZero() && len(s.messages.partitions) > 0
+	if p := &s.positions; end.hasMessages && needsMessages && p.Catalog.MessageCommit < p.Applied && p.Applied != p.Snapshot {
 		return false
 	}
 	return len(end.unmappedTables) == 0 && !slices.ContainsFunc(s.messages.partitions, (*partition).isHeadUnknown)

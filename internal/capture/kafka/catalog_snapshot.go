@@ -28,16 +28,15 @@ const maxSnapshotAge = 1 << 30
 
 // checkFirstCatalog fails if DDL that the snapshot has not seen may have changed items.
 func (s *transactionSequencer) checkFirstCatalog(heartbeat *change) error {
+	if s.positions.Catalog.HasEmptySnapshot {
+		return s.checkEmptySnapshot(heartbeat)
+	}
 	snapshot, catalog := s.positions.Catalog.Snapshot, heartbeat.catalog
 	later := xidRange{after: snapshot.XID, before: heartbeat.xid}
 	unseen := later
 	// A transaction with a lower id can have been running. A slot that was created with the snapshot, and has not advanced,
 	// bounds those ids. The connector creates its publication just before, possibly within that bound.
 	if catalog.slotPosition == snapshot.Position && catalog.slotXmin != 0 && int32(snapshot.XID-catalog.slotXmin) > 0 {
-		unseen.after = catalog.slotXmin - 1
-	}
-	// A snapshot without rows gives no id, and a rewrite during it is one cause: the snapshot then reads the table as empty.
-	if hasNoRows := snapshot.XID == 0 && s.rowCountByName != nil; hasNoRows && catalog.slotXmin != 0 {
 		unseen.after = catalog.slotXmin - 1
 	}
 	if err := s.checkUnseenDDL(catalog, later, later); err != nil {
@@ -48,6 +47,32 @@ func (s *transactionSequencer) checkFirstCatalog(heartbeat *change) error {
 	}
 	return nil
 }
+
+// checkEmptySnapshot is checkFirstCatalog for a snapshot without a record, whose transaction id is therefore unknown. A
+// snapshot reads no row of a table that was rewritten after its start. Only a table that may have rows can lack items.
+func (s *transactionSequencer) checkEmptySnapshot(heartbeat *change) error {
+	catalog := heartbeat.catalog
+	// The catalog_xmin of a slot that has not passed the snapshot is a lower bound. Without one, each rewrite counts.
+	isBounded := catalog.slotXmin != 0 && catalog.slotPosition <= s.positions.Snapshot
+	for index, t := range s.tables {
+		table := &catalog.tables[index]
+		var err error
+		switch {
+		case !slices.ContainsFunc(table.members, (*relation).mayHaveRows):
+		case isBounded:
+			err = table.findRecentDDL(catalog, xidRange{after: catalog.slotXmin - 1, before: heartbeat.xid}, s.firstColumnsByTopic[t.name])
+		case slices.ContainsFunc(table.members, func(r *relation) bool { return r.mayHaveRows() && r.fileID != r.id }):
+			err = newDDLError("may have been truncated or rewritten")
+		}
+		if err != nil {
+			return fmt.Errorf("the table of topic %s had no row in the snapshot although its file is not empty, and %w, or run "+
+				"VACUUM if it has no rows", t.name, err)
+		}
+	}
+	return nil
+}
+
+func (r *relation) mayHaveRows() bool { return r.kind != partitionedKind && r.size != emptySize }
 
 // checkOverlappingEnd is checkFirstCatalog for a transaction that was running during the snapshot, whatever the slot's age.
 func (s *transactionSequencer) checkOverlappingEnd(end *change) error {
@@ -73,7 +98,7 @@ func (s *transactionSequencer) checkUnseenDDL(catalog *sourceCatalog, unseen, un
 	}
 	for index, t := range s.tables {
 		table := &catalog.tables[index]
-		err := cmp.Or(table.findRecentDDL(catalog, unseen, s.positions.ColumnsByTopic[t.name]), table.findLostPartition(catalog, unseen, s.rowCountByName))
+		err := cmp.Or(table.findRecentDDL(catalog, unseen, s.firstColumnsByTopic[t.name]), table.findLostPartition(catalog, unseen, s.rowCountByName))
 		if root := table.members[0]; err == nil && unseenInPublication.contains(root.entryVersion) && len(root.publicationEntries) == 1 {
 			err = newDDLError("has joined the publication")
 		}
@@ -84,7 +109,7 @@ func (s *transactionSequencer) checkUnseenDDL(catalog *sourceCatalog, unseen, un
 	return nil
 }
 
-// findRecentDDL takes the columns of the snapshot's rows if the mapping selects all.
+// findRecentDDL takes the columns of the table's first row if the mapping selects all.
 func (t *catalogTable) findRecentDDL(catalog *sourceCatalog, recent xidRange, snapshotColumns []string) error {
 	root := t.members[0]
 	switch {

@@ -3,6 +3,7 @@ package kafka
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"testing"
@@ -304,7 +305,7 @@ func TestRewriteThatEmptiesTheWholeSnapshotStopsCapture(t *testing.T) {
 	h := startHeartbeats(t)
 	for statement, expected := range map[string]string{"ALTER TABLE d ALTER id TYPE bigint": "rewritten", "INSERT INTO d VALUES (2)": ""} {
 		f := h.reset(createTable + publishAll)
-		f.rowCountByName = map[string]int{"public.d": 0}
+		f.positions.Catalog.HasEmptySnapshot, f.positions.Snapshot = true, math.MaxUint64
 		h.execute("SELECT pg_create_logical_replication_slot('debezium', 'pgoutput')\nINSERT INTO d VALUES (1)\n" + statement)
 		assertStop(t, expected, h.addHeartbeat(f), statement)
 		h.execute("SELECT pg_drop_replication_slot('debezium')")
@@ -401,12 +402,63 @@ func TestFirstHeartbeatShowsTheDDLSinceTheSnapshot(t *testing.T) {
 		f := h.reset(test.setup)
 		if test.selectsAll {
 			f = newCatalogFixture(t)
-			f.positions.ColumnsByTopic = map[string][]string{"d": {"id", "state", "color"}}
+			require.NoError(t, f.checkColumns(f.tables[0], &change{columns: []string{"id", "state", "color"}}))
 		}
 		f.positions.Catalog.Snapshot.XID = h.assignXID()
 		h.execute(test.change)
 		assertStop(t, test.expected, h.addHeartbeat(f), test.change)
 	}
+}
+
+// K1990
+func TestFirstHeartbeatShowsTheRowsThatAnEmptySnapshotLacks(t *testing.T) {
+	const (
+		empty     = createTable + publishAll
+		insert    = "INSERT INTO d VALUES (1);"
+		truncated = empty + "\nTRUNCATE d;"
+		rewrite   = "ALTER TABLE d ALTER id TYPE bigint"
+	)
+	h := startHeartbeats(t)
+	// The slot of an unbounded case is unknown, or has passed the snapshot.
+	for _, test := range []struct{ setup, change, expected, expectedIfUnbounded string }{
+		{empty + insert, rewrite, "rewritten", "rewritten"},
+		{withEmptyPartition + insertRow, "ALTER TABLE d ALTER state TYPE text", "rewritten", "rewritten"},
+		{empty, "DROP TABLE d;" + createTable + insert, "was replaced", ""},
+		{withOtherTable + insertRow, attachPartition, "may have rows", ""},
+		{empty, "", "", ""},
+		{empty, rewrite, "", ""},
+		{empty, insert, "", ""},
+		{empty + insert + "DELETE FROM d", "", "", ""},
+		{withEmptyPartition, insertRow, "", ""},
+		{truncated, "", "", ""},
+		{truncated, insert, "", "rewritten"},
+	} {
+		f := h.reset(test.setup)
+		slotXmin := h.assignXID()
+		h.execute(test.change)
+		addFirstCatalog := func(slotPosition uint64, slotXmin uint32) error {
+			catalog := h.readCatalog(f)
+			catalog.slotPosition, catalog.slotXmin = slotPosition, slotXmin
+			s := newTransactionSequencer(f.tables, f.log, f.messages, sourcePositions{}, &manifest{rowCounts: []int{0}})
+			s.locateSnapshot(&change{logPosition: 100})
+			return s.addCatalog(&change{catalog: catalog, logPosition: 1, xid: h.assignXID()})
+		}
+		assertStop(t, test.expected, addFirstCatalog(50, slotXmin), test.setup+test.change)
+		assertStop(t, test.expectedIfUnbounded, addFirstCatalog(50, 0), test.setup+test.change)
+		assertStop(t, test.expectedIfUnbounded, addFirstCatalog(100, h.assignXID()), test.setup+test.change)
+	}
+}
+
+// K1991
+func TestLaterRowHidesNoColumnThatTheSnapshotLacks(t *testing.T) {
+	h := startHeartbeats(t)
+	h.reset(createTable + "INSERT INTO d VALUES (1);" + publishAll)
+	f := newCatalogFixture(t)
+	f.positions.Catalog.Snapshot.XID = h.assignXID()
+	require.NoError(t, f.checkColumns(f.tables[0], &change{kind: snapshotKind, columns: []string{"id", "state", "color"}}))
+	h.execute("ALTER TABLE d ADD tier int DEFAULT 3")
+	require.NoError(t, f.checkColumns(f.tables[0], &change{kind: transactionKind, columns: []string{"id", "state", "color", "tier"}}))
+	require.ErrorContains(t, h.addHeartbeat(f), "with a default")
 }
 
 // K1921

@@ -22,7 +22,7 @@ type consumer struct {
 	// newestSnapshot describes the newest snapshot that an attempt has seen, or is nil.
 	newestSnapshot *manifest
 	isLoadComplete bool
-	// needsSnapshot is set if capture has stopped at a snapshot that the records do not prove.
+	// needsSnapshot is set if capture has stopped within a snapshot's unit, or at a snapshot that the records do not prove.
 	needsSnapshot bool
 	// permanentErr is the first permanentError. It ends every later attempt.
 	permanentErr error

@@ -10,7 +10,7 @@ import (
 
 // Each test of this file is expected to fail, and is skipped if it does.
 
-// K1991, K1992
+// K1992, if no heartbeat has committed within snapshotMargin of the snapshot's end.
 func TestSnapshotWaitsForTheFirstCatalog(t *testing.T) {
 	newest := &manifest{startTime: snapshotTime, endTime: snapshotTime, rowCounts: []int{1}}
 	log := []change{{kind: startKind, readTime: snapshotTime}, newEnd(200)}

@@ -39,6 +39,23 @@ func (s *transactionSequencer) skipToSnapshot() bool {
 	return true
 }
 
+// addSnapshotNotification extends the snapshot's unit past the reads of the unmapped tables too. The connector sends its
+// first heartbeat after those, so the unit is not published before that catalog is checked.
+func (s *transactionSequencer) addSnapshotNotification(head *change) {
+	if head.scan != nil {
+		s.rowCountByName[head.scan.tableName] = head.scan.rowCount
+	}
+	s.snapshot.endTime = max(s.snapshot.endTime, head.readTime)
+	s.extendUnit(time.UnixMilli(s.snapshot.endTime))
+}
+
+// extendUnit keeps the snapshot's unit open until snapshotMargin after readEnd.
+func (s *transactionSequencer) extendUnit(readEnd time.Time) {
+	if end := readEnd.Add(snapshotMargin); end.After(s.consistentTime) {
+		s.consistentTime = end
+	}
+}
+
 // locateSnapshot takes the first END after the snapshot. A record with an earlier position is no later than the snapshot.
 func (s *transactionSequencer) locateSnapshot(end *change) {
 	if end.logPosition <= s.snapshot.minPosition {
@@ -73,9 +90,7 @@ func (s *transactionSequencer) takeSnapshotRecord(tableIndex int, p *partition, 
 		progress.position = head.logPosition
 		// The connector's clock gives only the duration of the reads, so its offset from the database's does not matter.
 		readDuration := time.Duration(progress.endTime-progress.startTime) * time.Millisecond
-		if readEnd := head.commitTime.Add(readDuration + snapshotMargin); readEnd.After(s.consistentTime) {
-			s.consistentTime = readEnd
-		}
+		s.extendUnit(head.commitTime.Add(readDuration))
 		return s.applySnapshotRecord(tableIndex, p), false
 	}
 	return step{}, true

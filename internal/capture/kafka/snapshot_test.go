@@ -102,6 +102,25 @@ func TestSnapshotEndsAfterItsReadsByTheDatabasesClock(t *testing.T) {
 	}
 }
 
+// K1992
+func TestSnapshotIsNotPublishedBeforeTheFirstHeartbeat(t *testing.T) {
+	newest := &manifest{startTime: snapshotTime, endTime: snapshotTime, rowCounts: []int{1}}
+	start, rows := change{kind: startKind, readTime: snapshotTime}, []change{newSnapshotRecord(1, snapshotPosition, snapshotTime)}
+	end := newEnd(200)
+	for age, isCommitted := range map[time.Duration]bool{-time.Minute: false, 0: false, time.Minute: true} {
+		completed := change{kind: notificationKind, readTime: end.commitTime.Add(-age).UnixMilli()}
+		result := runSequencer(sourcePositions{}, newest, []change{start, completed, end}, rows)
+		require.Equal(t, isCommitted, result == "commit", "%v: %s", age, result)
+	}
+
+	overlapping, heartbeat := newEnd(150), newEnd(200)
+	overlapping.commitTime, heartbeat.hasMessages = time.UnixMilli(snapshotTime), true
+	log := []change{start, overlapping, heartbeat}
+	require.Equal(t, "commit", runSequencer(sourcePositions{}, newest, log, rows), "the message topic does not exist")
+	result := runEditedSequencer(sourcePositions{}, newest, log, rows, func(s *transactionSequencer) { s.messages.addPartition(position{}) })
+	require.Contains(t, result, "must be allowed to read topic", "the heartbeat's message is delayed")
+}
+
 func TestConnectorThatLostItsOffsetsAndTookNoSnapshotIsRefused(t *testing.T) {
 	end := newEnd(200)
 	end.transactionID = "7"

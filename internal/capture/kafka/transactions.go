@@ -49,6 +49,8 @@ type transactionSequencer struct {
 	snapshot *snapshotProgress
 	// rowCountByName has each table that the snapshot has read, mapped or not. It is nil if the attempt began after the snapshot.
 	rowCountByName map[string]int
+	// firstColumnsByTopic has the columns of the attempt's first row of each table whose mapping selects all.
+	firstColumnsByTopic map[string][]string
 	// consistentTime is set while the current unit has records of a snapshot. It ends at the first commit from then on.
 	consistentTime time.Time
 
@@ -88,6 +90,7 @@ func newTransactionSequencer(
 		s.positions = sourcePositions{SnapshotStartTime: newest.startTime, SnapshotEndTime: newest.endTime, HasNotifications: !newest.isUnannounced}
 		s.snapshot = &snapshotProgress{manifest: *newest, minPosition: saved.Applied, takenCounts: make([]int, len(tables))}
 		s.snapshot.rowCounts, s.snapshot.position = slices.Clone(newest.rowCounts), newest.recordPosition
+		s.positions.Catalog.HasEmptySnapshot = !slices.ContainsFunc(newest.rowCounts, func(rowCount int) bool { return rowCount != 0 })
 		s.rowCountByName = map[string]int{}
 		s.consistentTime = time.UnixMilli(newest.endTime).Add(snapshotMargin)
 		s.scan.endOffset = max(s.scan.endOffset, newest.offset+1)
@@ -201,8 +204,8 @@ func (s *transactionSequencer) findEnd() (*change, step) {
 			s.isInterrupted = len(s.positions.Unended) > 0
 			s.repeatTimeByID = nil
 			s.isResuming = true
-		case head.scan != nil && s.snapshot != nil:
-			s.rowCountByName[head.scan.tableName] = head.scan.rowCount
+		case head.kind == notificationKind && s.snapshot != nil:
+			s.addSnapshotNotification(head)
 		case head.kind != beginKind:
 		case slices.Contains(s.positions.Unended, head.transactionID):
 			s.isResuming = false
@@ -429,6 +432,9 @@ func (s *transactionSequencer) checkColumns(t *topic, row *change) error {
 	if isSaved && previous == nil && row.kind != snapshotKind && !slices.Contains(digests, saved) {
 		return fmt.Errorf("the row lacks a column that earlier rows had, or has another one before it; %s; list the mapping's "+
 			"columns if it is generated%s", missingColumnCause, snapshotRemedy)
+	}
+	if previous == nil {
+		s.firstColumnsByTopic = cloneWithEntry(s.firstColumnsByTopic, t.name, row.columns)
 	}
 	s.positions.ColumnsByTopic = cloneWithEntry(s.positions.ColumnsByTopic, t.name, row.columns)
 	s.positions.ColumnDigestByTopic = cloneWithEntry(s.positions.ColumnDigestByTopic, t.name, digests[len(row.columns)])
