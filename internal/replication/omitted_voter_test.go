@@ -75,7 +75,7 @@ func TestQuorumExceedsTheToleratedLossesAfterRemovalsBesideSilentMembers(t *test
 		view, err = view.Apply(membership.Change{Remove: removed})
 		require.NoError(t, err)
 		for range members {
-			voters = planVoters(voters, view, health)
+			voters = planVoters(voters, newMemberSet(view.ListIDs()...), view, health)
 		}
 		remainingCount := selectMembers(view, membership.StateActive).countMembers()
 		require.Greater(t, voters.getQuorumSize(), (remainingCount-1)/2, "the voters are %v", voters.listIDs())
@@ -88,12 +88,8 @@ func TestQuorumExceedsTheToleratedLossesBesideAPendingReplacement(t *testing.T) 
 	cancel := membership.Change{Remove: "successor"}
 	add, remove := membership.Change{Add: membership.Member{Name: "added"}}, membership.Change{Remove: "added"}
 	const addedID = 7
-	for name, test := range map[string]struct {
-		changes        []membership.Change
-		expectedVoters memberSet
-	}{
-		"member 4 keeps its vote": {[]membership.Change{replace, add, remove}, newMemberSet(1, 2, 3, 4)},
-		"the removal waits":       {[]membership.Change{replace, cancel, add, remove}, newMemberSet(1, 2, 3, addedID)},
+	for name, changes := range map[string][]membership.Change{
+		"pending": {replace, add, remove}, "cancelled": {replace, cancel, add, remove},
 	} {
 		var members []membership.Member
 		for id := range membership.ID(5) {
@@ -101,21 +97,15 @@ func TestQuorumExceedsTheToleratedLossesBesideAPendingReplacement(t *testing.T) 
 		}
 		view, err := membership.NewView(1, members)
 		require.NoError(t, err)
-		voters := newMemberSet(1, 2, 3, 4)
+		founders, voters := newMemberSet(view.ListIDs()...), newMemberSet(1, 2, 3, 4)
 		health := groupHealth{leader: 1, caughtUp: newMemberSet(1, 2, 3, addedID), silent: newMemberSet(4, 5, 6)}
-		for _, change := range test.changes {
+		for _, change := range changes {
 			view, err = view.Apply(change)
 			require.NoError(t, err)
 			for range members {
-				voters = planVoters(voters, view, health)
+				voters = planVoters(voters, voters|founders, view, health)
 				require.GreaterOrEqual(t, voters.getQuorumSize(), 3, name)
 			}
-		}
-		require.Equal(t, test.expectedVoters.listIDs(), voters.listIDs(), name)
-
-		health.caughtUp, health.silent = health.caughtUp.addMember(4), health.silent.removeMember(4)
-		for range members {
-			voters = planVoters(voters, view, health)
 		}
 		require.Equal(t, []uint64{1, 2, 3, 4}, voters.listIDs(), name)
 	}

@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"slices"
-
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -22,17 +20,23 @@ type groupHealth struct {
 
 // planVoters returns voters with the one change that brings them nearer to view, or voters themselves.
 //
-// No result reduces the size of a quorum, unless an operator has removed a member without a successor. Even then a
-// quorum exceeds every minority of the remaining members. A voter goes only if those that remain can commit.
-func planVoters(voters memberSet, view membership.View, health groupHealth) memberSet {
+// No result reduces the size of a quorum, unless an operator has removed a member without a successor. No addition or
+// removal makes a quorum a minority of the established members. A voter goes only if those that remain can commit.
+// pastVoters is that of the configuration of voters.
+func planVoters(voters, pastVoters memberSet, view membership.View, health groupHealth) memberSet {
 	target := selectMembers(view, membership.StateActive, membership.StateJoining)
-	if promotable := target & health.caughtUp &^ voters; promotable != 0 {
-		return voters.addMember(promotable.listIDs()[0])
+	established := selectEstablished(view, pastVoters)
+	for _, id := range (target & health.caughtUp &^ voters).listIDs() {
+		// One more voter of an even number makes the group larger, but not its quorum.
+		next, nextCount := voters.addMember(id), selectEstablished(view, pastVoters.addMember(id)).countMembers()
+		if nextCount <= established.countMembers() || next.countMembers()%2 == 0 || next.hasQuorumAboveMinority(nextCount) {
+			return next
+		}
 	}
 	// A leader hands over before it is removed.
 	for _, id := range (voters &^ target).removeMember(health.leader).listIDs() {
 		remaining := voters.removeMember(id)
-		keepsCopies := remaining.countMembers() >= min(target.countMembers(), 2) && 2*remaining.getQuorumSize() >= target.countMembers()
+		keepsCopies := remaining.countMembers() >= min(target.countMembers(), 2) && remaining.hasQuorumAboveMinority(established.countMembers())
 		if successorID := view.FindByID(id).SuccessorID; successorID != 0 {
 			// Until its successor votes, a member that still works adds to the failures that the group survives.
 			isDispensable := voters.contains(successorID) || health.silent.contains(id)
@@ -43,8 +47,8 @@ func planVoters(voters memberSet, view membership.View, health groupHealth) memb
 		}
 	}
 	// Of an odd number of voters one can go, and a commit still needs as many copies. With two demoted, a later
-	// removal would have to wait.
-	if silent := voters & health.silent; silent != 0 && voters.countMembers()%2 == 1 && !hasDemotedMember(voters, view) {
+	// addition or removal would have to wait.
+	if silent := voters & health.silent; silent != 0 && voters.countMembers()%2 == 1 && established&^voters == 0 {
 		if remaining := voters.removeMember(silent.listIDs()[0]); remaining.hasQuorum(health.caughtUp) {
 			return remaining
 		}
@@ -52,12 +56,21 @@ func planVoters(voters memberSet, view membership.View, health groupHealth) memb
 	return voters
 }
 
-// hasDemotedMember reports whether voters lack an active member, or both a replaced member and its successor.
-func hasDemotedMember(voters memberSet, view membership.View) bool {
-	return slices.ContainsFunc(view.ListMembers(), func(member membership.Member) bool {
-		needsVote := member.State == membership.StateActive || member.SuccessorID != 0 && !voters.contains(member.SuccessorID)
-		return needsVote && !voters.contains(member.ID)
-	})
+// hasQuorumAboveMinority reports whether a quorum of the voters s is larger than any minority of memberCount members.
+func (s memberSet) hasQuorumAboveMinority(memberCount int) bool {
+	return 2*s.getQuorumSize() >= memberCount
+}
+
+// selectEstablished returns the members that count towards the failures which the group must survive. A member counts from
+// its first vote, until it is removed or its successor has voted.
+func selectEstablished(view membership.View, pastVoters memberSet) (established memberSet) {
+	for _, member := range view.ListMembers() {
+		isReleased := member.State == membership.StateLeaving && (member.SuccessorID == 0 || pastVoters.contains(member.SuccessorID))
+		if member.State == membership.StateActive || pastVoters.contains(member.ID) && !isReleased {
+			established = established.addMember(member.ID)
+		}
+	}
+	return established
 }
 
 // canProposeConfiguration reports whether this member leads, and has committed the latest configuration and an entry of its term.
@@ -88,7 +101,7 @@ func (m *member) reconfigure() {
 	next.previousVoters = latest.voters
 	next.voters = m.configuration.voters // That includes a restored voter.
 	if next.voters == latest.voters {
-		next.voters = planVoters(latest.voters, m.view, m.getGroupHealth())
+		next.voters = planVoters(latest.voters, latest.pastVoters, m.view, m.getGroupHealth())
 	}
 	next.isChange = next.voters != latest.voters
 	// Recording a view keeps every later leader from acting on an older one.
