@@ -97,13 +97,18 @@ func (d *domain) rollBackMajority(ctx context.Context, nodes []*cluster.Node) er
 // mountWrongDisks runs nodes on old or empty disks for a while, and then on their own again. The other
 // members of their group run meanwhile.
 func (d *domain) mountWrongDisks(ctx, load context.Context, kind string, nodes []*cluster.Node, isOld bool) error {
+	isWholeSet := nodes[0].Role == cluster.RoleOutbox && len(nodes) == len(d.nodes)
 	if isOld {
 		if err := d.copyOldDisks(ctx, nodes); err != nil {
 			return err
 		}
+	} else if isWholeSet && nodes[0].Set != 0 {
+		// A set without an entry would rightly begin on the empty disks, and the return of its own would lose them all.
+		if err := d.createEntry(ctx, nodes[0].Set); err != nil {
+			return err
+		}
 	}
 	d.recordFault(kind, nodes[0].Name)
-	isWholeSet := nodes[0].Role == cluster.RoleOutbox && len(nodes) == len(d.nodes)
 	if isWholeSet {
 		d.recordFault(history.WrongOutboxDisks, nodes[0].Name)
 	}
