@@ -87,6 +87,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Search and indexing inside a loaded replica](search-in-situ.md)
 - [Scheduling searches](search-scheduling.md)
 - [Searches right after a load](index-warm-up.md)
+- [Calibration beside reads](calibration-beside-reads.md)
 - [Where a document replica keeps vectors and text](document-bodies.md)
 
 ## Queries

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -108,7 +109,7 @@ func runGateway(ctx context.Context, n *node.Node, unsent *unsentResults, config
 
 	options := loop.Options{
 		GetMembers: n.GetMembers, Timing: n.Timing, Site: n.Spec.Site,
-		Identity:            confirmation.Loop{Set: &confirmation.LoopSet{Incarnation: uint64(time.Now().UnixNano())}},
+		Identity:            confirmation.Loop{Set: &confirmation.LoopSet{Incarnation: rand.Uint64() | 1}},
 		Config:              n.Config,
 		Cache:               documents,
 		History:             history,

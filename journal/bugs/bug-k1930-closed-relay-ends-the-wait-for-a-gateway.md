@@ -6,7 +6,7 @@
 
 **Cause.** The leader took a `confirmed_id` above a call's own latest request as proof of an answer with the source. With a relay, a loop has two calls. The slow call's requests named confirmations that had come through the relay before the declaration.
 
-**Fix.** The bound is the highest id that the leader has received on any call of that gateway's process, including ended calls. Ids begin again at a restart, so a request names its process in `incarnation`, which is its start time. Two processes with one value would only make a declaration wait longer.
+**Fix.** The bound is the highest id that the leader has received on any call of that gateway's process, including ended calls. Ids begin again at a restart, so a request names its process in `incarnation`, a random number other than 0. It was the start time at first, which the guard against wall clocks refused. Two processes with one value would only make a declaration wait longer.
 
 | Option | Verdict |
 |---|---|
