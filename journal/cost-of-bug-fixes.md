@@ -87,3 +87,17 @@ Runs with 0.2 cores of steal or more are marked †.
 
 The cost of a read is within the runs' spread. The median visibility is about 2 ms later, which fits the sequencer's record of each publication.
 The pauses of publication of about 0.6 s occur in both releases, and were not examined.
+
+## The fixes after `d64f3d93`
+
+`genpin-bench run --profile local --details --seed N`, with seeds 1 to 3, alternating on 32 virtual CPUs of a Zen 3. Each series had its own machine, and each commit its own generator. No run had an error or a violation, and all were valid.
+
+| Series | Commit | CPU µs a read | Read p50, ms | Read p99, ms | Visibility p50, ms | Visibility p99, ms | Steal, cores |
+|--:|---|---|---|---|---|---|---|
+| 1 | `d64f3d93` | 314, 337, 304 | 2.4, 2.3, 5.2 | 20, 42, 28 | 23, 26, 33 | 49, 152, 71 | 0.5, 1.9, 6.5 |
+| | `b1b151b0` | 305, 319, 313 | 2.0, 3.0, 4.7 | 5.8, 19, 14 | 22, 32, 31 | 33, 92, 52 | 0.0, 3.3, 4.7 |
+| | `1c5c4a87`, between those | 314, 337, 306 | 2.0, 1.8, 2.0 | 5.4, 5.5, 6.1 | 22, 22, 26 | 37, 34, 128 | 0.0, 0.2, 0.0 |
+| 2 | `d64f3d93` | 324, 322, 300 | 1.8, 1.9, 1.8 | 5.4, 7.0, 4.9 | 22, 22, 22 | 33, 33, 33 | 0.0, 0.0, 0.0 |
+| | `9ec922f4` | **397, 385, 335** | 2.0, 1.7, 3.1 | 6.0, 5.1, 9.7 | 25, 24, 27 | 51, 36, 47 | 0.7, 0.0, 2.1 |
+
+The first series shows no cost, and its latency follows the steal. **The second shows 12 to 22% more CPU for a read,** and a median visibility that is 2 to 5 ms later. The first two pairs have more CPU in every role.

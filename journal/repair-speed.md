@@ -95,7 +95,8 @@ scripts/measure_repairs.py bin rebuild --reads-per-second 30000 --events-per-sec
 | Steal, cores | 1.7, 4.0, 0.1 | 0.0, 0.3, 2.8 |
 | Initial load, s | 69, 63, 60 | **82, 99, 97** |
 
-The refusals did not recur with a gateway that has a reserve. That does not explain them. **The initial load is slower than the release's,** also in the quiet runs.
+The refusals did not recur with a gateway that has a reserve. That does not explain them. **The initial load was slower than the release's,** also in the quiet runs, and the cause is unknown.
+With 3 million customers, two runs each showed no such difference: `d64f3d93` took 32 and 33 s, `11f4840f` 36 and 32, `1c5c4a87` 41 and 32, and `9ec922f4` 34 and 32, or 38 and 32 without compressed nodes.
 
 ## What stands in the way
 
