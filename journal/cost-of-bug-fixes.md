@@ -101,3 +101,13 @@ The pauses of publication of about 0.6 s occur in both releases, and were not ex
 | | `9ec922f4` | **397, 385, 335** | 2.0, 1.7, 3.1 | 6.0, 5.1, 9.7 | 25, 24, 27 | 51, 36, 47 | 0.7, 0.0, 2.1 |
 
 The first series shows no cost, and its latency follows the steal. **The second shows 12 to 22% more CPU for a read,** and a median visibility that is 2 to 5 ms later. The first two pairs have more CPU in every role.
+
+A third series looked for a cause between those two commits, with `--set customer_count=200000 --warm-up 6s --duration 10s`. Steal was at most 0.02 cores, and no run had an error or a violation.
+
+| Commit | CPU µs a read | Read p50, ms | Read p99, ms | Visibility p99, ms |
+|---|---|---|---|---|
+| `d64f3d93` | 315, 315, 286 | 1.8, 1.7, 1.7 | 9.3, 4.8, 4.8 | 37, 31, 31 |
+| `9ec922f4` | 329, 300, 287 | 1.7, 1.8, 1.7 | 4.5, 5.1, 4.7 | 32, 31, 31 |
+| `b1b151b0` | 329, 311, 307 | 1.6, 1.8, 1.8 | 4.7, 4.8, 4.8 | 32, 31, 31 |
+
+It shows no difference. The second series probably met busier neighbours on its host, since every role rose together. That is not proven: it was not repeated with 4 million customers.
