@@ -171,6 +171,7 @@ A later entry can replace an earlier one; [the architecture](../docs/architectur
 - [Tests on a slow machine](machine-speed.md)
 - [Promise check](promise-check.md)
 - [Record checks](record-check.md)
+- [Checks of the release with format version 5](results-format-5.md)
 - [Promises of the parts that are new since a358601](promises-of-new-parts.md)
 - [Adapted reproductions](adapted-reproductions.md)
 - [A check of the replaced tests](replaced-tests.md)

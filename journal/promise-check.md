@@ -14,7 +14,7 @@ Each checker of `test/recordcheck` must also reject a corrupted copy of its own 
 
 ## Results
 
-The last run was of `27e0aa51`, the final code, with seeds 701 to 714, seven clusters at once on 20 cores. **It exited with 0: no wrong answer, no lost write, and no other violation.**
+[Format version 5](results-format-5.md) has later records, by another checker. The last run of this one was of `27e0aa51`, with seeds 701 to 714, seven clusters at once on 20 cores. **It exited with 0: no wrong answer, no lost write, and no other violation.**
 It had about 1,800 faults, among them 34 losses of a site, and all 234 planted errors were rejected. A row with several checks has their sum, so one call can count more than once.
 [The simulation](#the-simulation) violated P10 with three seeds whose causes are still open: a few reads failed that healthy nodes could have served.
 

@@ -26,13 +26,15 @@ Only synchronized clocks would tell them apart, and the fault model has none.
 A stream that was healthy in the last publication is not affected, because the leader keeps that generation until a new marker arrives. A new stream has no such generation. Its reads have failed since its declaration, and they go on failing for one more marker, which capture sends within 0.6 s.
 Asking the third coordinator for its reads of the head would shorten that in some failovers. It was not built: a round between the members saves at most one interval of markers.
 
-## Two further seeds
+## Further seeds
 
-On `69668dd7`, two of about 300 seeds failed a few default reads with `SOURCE_LAGGING`, although a recent marker was published. The causes below are read from their records, and not traced.
+On `69668dd7` and `bd095dfa`, four of 815 seeds failed a few default reads with `SOURCE_LAGGING`, although the source was within its bound. The causes below are read from their records, and not traced.
 
 | Seed | What preceded it |
 |---|---|
 | 50163 | All three coordinators restarted just after the marker, so no running process could date it. One read failed |
 | 50183 | The source was 1.5 s behind, with a bound of 2 s, and reported a marker 20 ms before the outbox lost power. The generations between two reads of the head are judged by the earlier marker, at the later time. Reads failed for 30 ms |
+| 51094 | A power loss of all nodes, 2.7 s earlier. Probes failed for about 80 ms |
+| 51313 | A power loss of the outbox, 3.1 s earlier. One read failed |
 
-Both verdicts err on the safe side. The checker is unchanged.
+These verdicts err on the safe side. The checker is unchanged.
